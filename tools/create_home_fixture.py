@@ -1,4 +1,4 @@
-"""Archives a small network whose client has a queue and known damage.
+"""Archives a small network whose client has a queue and a damaged card.
 
 Run it for a change of state.sqlite or queue.sqlite, and keep the earlier archives:
 
@@ -16,7 +16,7 @@ from harness.archived_network import NODE_COUNT, write_archive
 from harness.footage import write_random_file
 from harness.formats import corrupt_all_copies, execute_sql
 from harness.ledger import LedgerNetwork, create_ledger_network
-from harness.programs import Json, wait_until
+from harness.programs import Json
 from harness.upload_queue import add_job, list_jobs, run_client_daemon, wait_for_state
 
 CLIP_SIZE = 6000
@@ -43,9 +43,7 @@ def fill_home(network: LedgerNetwork, directory: Path) -> Json:
     corrupt_all_copies(network.directory, [address for (address,) in rows])
     assert client.try_command("verify", "Film").output["result"] == "damaged"
     client.run_command("mv", "Film/A", "Film/Day01/A")
-    with run_client_daemon(client):
-        wait_until(lambda: "damaged" in str(list_jobs(client)["2"]), 60, "A is damaged")
-        wait_until(lambda: bool(list_jobs(client)["4"]["safe_to_erase"]), 60, "C is reviewed")
+    assert client.try_command("queue", "check", "2").output["last_check"]["result"] == "damaged"
     watches = client.run_command("watch", "list")["watches"]
     return {"jobs": list_jobs(client), "watches": watches}
 

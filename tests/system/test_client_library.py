@@ -92,7 +92,7 @@ def test_verdict_names_files_bytes_and_skipped_paths(client, tmp_path):
     card = write_clips(tmp_path / "CARD", "a.mov", "b.mov", "Proxy/a.mp4", "Proxy/b.mp4", size=1024)
     (card / "MISC").mkdir()
     text = run_for_text(client, "put", "--exclude", "Proxy", card, "--verify")
-    assert "[safe to erase WITHOUT 1 skipped path, " in run_for_text(client, "ls")
+    assert "[verified WITHOUT 1 skipped path, " in run_for_text(client, "ls")
     assert "The directory 'MISC' is empty." in text
     skipped = "WITHOUT 1 skipped path with 2 files, 2.0 KiB"
     assert f"\nSAFE TO ERASE: '{card}' (2 files, 2.0 KiB, {skipped})" in text
@@ -307,7 +307,7 @@ def test_ls_shows_last_verdict(client, second_computer, tmp_path):
     client.run_command("put", card)
     assert get_verdict(client) is None
     link = client.run_command("put", card, "--verify")["link"]
-    assert get_verdict(second_computer)["result"] == "safe_to_erase"
+    assert get_verdict(second_computer)["result"] == "verified"
     assert get_verdict(second_computer)["unix_time_s"] == pytest.approx(time.time(), abs=600)
     client.try_command("verify", "CARD", "--source", write_clips(card, "late.mov"))
     assert "[not safe to erase, " in run_for_text(second_computer, "ls")
@@ -360,7 +360,7 @@ def test_verify_names_clip_whose_chunk_is_lost(five_nodes, tmp_path):
     assert "larkspur repair" in outcome.output["error"]["message"]
     results = {file["path"]: file["result"] for file in outcome.output["uploads"][0]["files"]}
     assert results == {"clip.mov": "damaged", "notes.txt": "intact"}
-    assert "[damaged, " in run_for_text(client, "ls")
+    assert "[clip.mov: damaged, " in run_for_text(client, "ls")
 
 
 def test_report_refuses_the_extension_of_another_format(client, tmp_path):

@@ -44,18 +44,18 @@ def offload_card(pages, card, copy_directory):
     assert pages.client.get_balance() == 10**9
     pages.press_button("Start")
     pages.wait_for_text("SAFE TO ERASE")
-    pages.wait_for_text("The network has the 4 files")
+    pages.wait_for_text("the network had the 4 files")
     pages.check_width()
     card.rename(card.with_name("removed"))
     write_clips(card, "CLIPS/A001.mov")
-    pages.press_button("Is this the card in the reader?")
-    pages.wait_for_text("DO NOT ERASE")
+    pages.press_button("Check before erasing")
+    pages.wait_for_text("Do not erase it: at ")
     card.rename(card.with_name("other"))
     card.with_name("removed").rename(card)
-    pages.press_button("Is this the card in the reader?")
-    pages.wait_until(expected_conditions.alert_is_present()).accept()
+    pages.press_button("Check before erasing")
+    pages.wait_for_text("SAFE TO ERASE")
     pages.press_button("Report")
-    pages.wait_for_text("1 of 1 card safe to erase")
+    pages.wait_for_text("1 of 1 card verified")
     pages.check_width()
 
 
@@ -140,7 +140,7 @@ def test_team_is_created_funded_and_used_in_pages(devnet, client, open_pages, tm
     pages.choose_path("Choose a folder", write_clips(tmp_path / "A001", "clip.mov"))
     pages.wait_for_text("Saving them costs about")
     pages.press_button("Start")
-    pages.wait_for_text("The network has the 1 file")
+    pages.wait_for_text("the network had the 1 file")
     assert client.get_balance() == 10**9 - 10**6
     pages.press_button("Account")
     pages.wait_for_text(team["payment_code"])

@@ -159,6 +159,8 @@ def test_set_up_reports_its_errors(network, open_pages, tmp_path):
     pages.choose_path("Choose network.json", network.network_file)
     pages.wait_for_text("Save your recovery kit")
     pages.wait_for_text("The set-up did not finish")
+    network.ledgers[0].start()
+    pages.wait_until(lambda _: "The set-up did not finish" not in pages.read_text())
 
 
 def test_message_keeps_the_case_of_a_path(client, open_pages, tmp_path):

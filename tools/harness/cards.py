@@ -8,7 +8,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from harness.devnet import Client, Devnet, run_devnet
-from harness.fault_test import require_condition
+from harness.fault_test import log_message, require_condition
 from harness.footage import MIB, write_random_file
 from harness.formats import list_full_chunks
 from harness.programs import Json, wait_until
@@ -117,3 +117,33 @@ def list_matching_paths(client: Client, pattern: str) -> list[str]:
     """Returns NAME/PATH of each file of a listed upload whose name matches `pattern`."""
     entries = client.run_command("find", pattern)["entries"]
     return [f"{entry['name']}/{entry['path']}" for entry in entries]
+
+
+def check_job(client: Client, job_id: str, *options: object) -> bool:
+    """Returns whether `queue check` calls the card safe to erase. `queue list` must then agree."""
+    outcome = client.try_command("queue", "check", job_id, *options)
+    is_safe = bool(outcome.output["safe_to_erase"])
+    log_message(f"queue check {job_id}:", outcome.output["last_check"])
+    assert is_safe == (outcome.exit_status == 0) == read_job(client, job_id)["safe_to_erase"]
+    return is_safe
+
+
+def read_job(client: Client, job_id: str) -> Json:
+    jobs = client.run_command("queue", "list", "--all")["jobs"]
+    return dict(next(job for job in jobs if job["job_id"] == job_id))
+
+
+def run_both_checks(client: Client, job_id: str, *options: object) -> list[bool]:
+    """Checks the job without its card, which is a plain directory, and then with it."""
+    card = Path(read_job(client, job_id)["source"])
+    ejected_card = card.rename(card.with_name(card.name + ".ejected"))
+    results = [check_job(client, job_id, *options)]
+    ejected_card.rename(card)
+    return [*results, check_job(client, job_id, *options)]
+
+
+def is_called_safe(client: Client, job_id: str, *options: object) -> bool:
+    """Returns whether `queue list` or either check calls the card safe to erase."""
+    return read_job(client, job_id)["safe_to_erase"] or any(
+        run_both_checks(client, job_id, *options)
+    )

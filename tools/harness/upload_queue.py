@@ -69,3 +69,16 @@ class DaemonApi:
             )
             response = connection.getresponse()
             return response.status, json.load(response)
+
+    def check_job(self, job_id: str) -> Json:
+        """Does what the button of a job does, and returns the job once that check has ended."""
+        status, answer = self.call_method("check-job", job_id=job_id)
+        assert status == 200, answer
+
+        def find_checked_job() -> Json:
+            state = self.call_method("get-state")[1]
+            if job_id in state["account"]["checks"]:
+                return {}
+            return dict(next(job for job in state["jobs"] if job["job_id"] == job_id))
+
+        return wait_until(find_checked_job, self.timeout_s, f"job {job_id} is checked")

@@ -7,7 +7,7 @@ removed one, after an unrelated `undo`, or for another card's parity. A fast clo
 
 **Cause:** The project's one verdict held the damage as paths, which every edit had to translate, and wall clocks ordered the verdicts.
 
-**Fix:** The home stores the addresses of damaged chunks, and derives each verdict from the manifest: [the design](../../../docs/design/damage.md). The rules for moves, undos, jobs of one card and superseding times are deleted.
+**Fix:** The home stores the addresses of damaged chunks, and derives each verdict from the manifest: [the design](../../../journal/decisions/dated-facts.md). The rules for moves, undos, jobs of one card and superseding times are deleted.
 Findings are read from the catalog's whole history, so a client of 0.4.0 cannot overwrite one, and its `undo` needs no support.
 
 **Considered:** Addresses in the record: about 40 fit, and a lost clip has thousands. A stored list of each job's chunks needs no search, but `ls` and earlier jobs would need the search anyway.

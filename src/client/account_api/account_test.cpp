@@ -24,7 +24,7 @@ TEST_F(AccountTest, AnotherComputerRestoresVerifiedTreeByName) {
                                  DownloadOptions{.output_path = copy})));
   EXPECT_TRUE(read_file(copy / "CLIPS/clip.mov", 4 * kMiB) ==
               SeededRandom(1).generate_bytes(3 * kMiB));
-  EXPECT_EQ(list_uploads(editor).uploads.at(0).verdict().result(), "safe_to_erase");
+  EXPECT_EQ(list_uploads(editor).uploads.at(0).verdict().result(), "verified");
 }
 
 TEST_F(AccountTest, UploadResumesAfterCrashWithoutPayingTwice) {

@@ -3,7 +3,6 @@
 #include "client/account_api/account.hpp"
 #include "client/catalog/location.hpp"
 #include "client/source_upload/pending_card.hpp"
-#include "client/verify/finding_export.hpp"
 #include "client/verify/verdict_log.hpp"
 
 namespace larkspur {
@@ -64,7 +63,6 @@ Task<Result<bool>> forget_unfinished(Job& job, UploadFilter is_selected) {
 Task<Result<UploadListing>> Account::list_uploads(Job& job, UploadState state) {
   UploadListing listing;
   CO_ASSIGN_OR_RETURN(listing.status, co_await get_catalog().synchronize_for_listing(job));
-  if (listing.status.is_synchronized) co_await publish_pending_findings(job, get_catalog());
   if (state == UploadState::kListed) {
     CO_ASSIGN_OR_RETURN(listing.unfinished, co_await list_unfinished_uploads(job.get_state()));
     erase_repeated_cards(listing.unfinished);

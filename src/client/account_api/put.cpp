@@ -14,6 +14,7 @@ namespace {
 
 // The members that were not needed for a chunk's receipts may still be receiving it.
 constexpr Duration kNewUploadSettleDuration = 60s;
+constexpr Duration kOwnLinkTimeout = 5s;
 
 UpdateSummary summarize_update(const Source& source, const StoredNames& names) {
   const uint64_t file_count = source.snapshot->get_file_count();
@@ -21,6 +22,7 @@ UpdateSummary summarize_update(const Source& source, const StoredNames& names) {
   // The plan fails unless it has compared each other file of the snapshot.
   UpdateSummary summary{added_count, file_count - added_count};
   for (const auto& [path, name] : names) summary.renamed_paths[path] = get_stored_path(names, path);
+  summary.stored_names = names;
   return summary;
 }
 
@@ -226,6 +228,7 @@ class PutRun {
       CO_ASSIGN_OR_RETURN(item.location,
                           co_await upload_source(job_, item.source, destination, item.upload));
       item.project_id = destination.get_listing_id();
+      co_await find_own_link(item);
       if (item.source.snapshot) item.saved_fingerprints = list_card_fingerprints(item);
       const auto first = index.get_first_entries().find(item.location->link.to_text());
       if (first != index.get_first_entries().end() && first->second.revision() > revision &&
@@ -240,12 +243,23 @@ class PutRun {
     co_return {};
   }
 
+  // The source is saved, so a slow read only costs its link in the report.
+  Task<> find_own_link(SourceOutcome& item) {
+    item.own_link.reset();
+    if (item.location->path.empty()) co_return;
+    const Result<Entry> entry = co_await run_with_timeout(
+        job_.get_loop(), kOwnLinkTimeout, job_.get_reader().open_entry(*item.location));
+    if (entry) item.own_link = Link{entry->record};
+  }
+
   Task<Result<>> verify_source(SourceOutcome& item, UploadDestination& destination) {
+    if (options_.prepare_later_checks) co_await options_.prepare_later_checks();
     const Duration retry_duration = job_.get_options().retry_duration.value_or(0s);
     EraseVerdict::Options options{
         .trusts_cache = options_.trusts_cache,
         .settle_duration = std::max(kNewUploadSettleDuration, retry_duration),
         .is_reported_later = &item != &sources_.back(),
+        .stores_challenges = options_.prepare_later_checks != nullptr,
         .check_original = std::bind_front(&PutRun::check_original, this, std::ref(item))};
     if (item.copied_source) {
       options.reread_original =
@@ -300,6 +314,7 @@ class PutRun {
       if (other.location) other.location->link = location->link;
     }
     item.label = comparison;
+    co_await find_own_link(item);
     co_return *location;
   }
 

@@ -45,6 +45,8 @@ struct PutOptions {
   std::function<Task<Result<>>(const SourceSnapshot&)> on_copy_started{};
   // Runs once the card is no longer needed, before any use of the network, and also on a resume.
   std::function<void(const SourceOutcome&)> on_copied{};
+  // Awaited before the verdict's first step. With it, the verdict also stores challenges.
+  std::function<Task<>()> prepare_later_checks{};
   // Awaited before the first use of the network. Its result is released once the last source is
   // read to its end, or has failed.
   std::function<Task<std::shared_ptr<void>>()> acquire_upload_turn{};
@@ -63,6 +65,7 @@ struct UpdateSummary {
   uint64_t unchanged_file_count = 0;
   // The stored paths of the entries whose names had other content, by their paths in the source.
   std::map<std::string, std::string> renamed_paths{};
+  StoredNames stored_names{};
 };
 
 // A source that was interrupted or never started is neither finished nor failed.
@@ -77,6 +80,7 @@ struct SourceOutcome {
   std::optional<CheckResult> label{};
   std::optional<LinkPath> location{};     // Of the saved source, below a link of the catalog.
   std::optional<ProjectId> project_id{};  // Of the upload or project that has `location`.
+  std::optional<Link> own_link{};         // Opens `location`, and nothing else of its project.
   EraseEvidence evidence{};
   CheckResult erase_check = CheckResult::kNotChecked;
   std::optional<Error> error{};

@@ -6,8 +6,6 @@
 #include "client/catalog/location.hpp"
 #include "client/source_upload/source_upload.hpp"
 #include "client/verify/earlier_links.hpp"
-#include "client/verify/finding_export.hpp"
-#include "client/verify/verdict_log.hpp"
 #include "common/core/units.hpp"
 
 namespace larkspur {
@@ -62,14 +60,10 @@ Task<Result<>> add_parity(Job& job, Catalog* catalog, const LinkPath& location,
 Task<Result<>> repair_location(Account& account, Job& job, Catalog* catalog,
                                const LinkPath& location, UploadRepair& repair) {
   repair.link = location.link;
-  const VerdictTarget target = co_await find_verdict_target(account, job, location.link);
-  ChunkProber prober(job, {}, {}, target.job);
+  ChunkProber prober(job);
   Result<TreeProbe> probed =
       co_await restore_chunks(job, prober, location, repair.restored_chunk_count);
-  co_await record_probe_verdict(*target.job, target.catalog, prober.get_recorder(), location,
-                                target.revision, probed);
-  co_await distribute_unlisted_damage(account, job, target.catalog, location.link,
-                                      prober.get_recorder().list_missing_chunks());
+  co_await record_link_verdict(account, job, prober, location, probed);
   CO_ASSIGN_OR_RETURN(repair.probe, std::move(probed));
   const TreeProbe& probe = *repair.probe;
   if (probe.chunks.is_damaged()) {
@@ -88,28 +82,17 @@ Task<Result<>> repair_location(Account& account, Job& job, Catalog* catalog,
   co_return co_await add_parity(job, catalog, location, repair);
 }
 
-// Returns the number of restored chunks.
-Task<Result<size_t>> restore_and_probe(Job& job, const SliceMap& slices) {
-  CO_ASSIGN_OR_RETURN(const auto restored, co_await restore_slices(job.get_loop(), job, slices));
-  // Only a probe clears the home's record of their damage.
-  CO_RETURN_IF_ERROR(co_await find_missing_chunks(job, restored, {}));
-  co_return restored.size();
-}
-
 // Repairs what leads to `upload`: its catalog record on the nodes, and its earlier links.
 Task<Result<>> repair_references(Job& job, Catalog& catalog, const wire::CatalogEntry& upload,
                                  const Link& link) {
-  CO_ASSIGN_OR_RETURN(const EarlierDamage damage,
+  CO_ASSIGN_OR_RETURN(const SliceMap missing,
                       co_await probe_earlier_links(job, catalog.get_index(), upload));
-  const SliceMap& missing = damage.slices;
-  const Result<size_t> restored_count = co_await restore_and_probe(job, missing);
-  co_await publish_other_damage(job, catalog, upload.link(), damage.addresses);
-  CO_RETURN_IF_ERROR(restored_count);
+  CO_ASSIGN_OR_RETURN(const auto restored, co_await restore_slices(job.get_loop(), job, missing));
   CO_RETURN_IF_ERROR(catalog.get_index().check_decided(link.to_text()));
   CO_RETURN_IF_ERROR(co_await catalog.replicate_link(job, link));
-  if (*restored_count == missing.size()) co_return {};
+  if (restored.size() == missing.size()) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "{} of its earlier links cannot be rebuilt now",
-                       format_count(missing.size() - *restored_count, "chunk"));
+                       format_count(missing.size() - restored.size(), "chunk"));
 }
 
 Task<Result<>> repair_argument(Account& account, Job& job, Catalog* catalog, std::string upload,
@@ -142,7 +125,6 @@ Task<Result<>> repair_catalog(Account& account, Job& job, bool accepts_lost_reco
       const wire::CatalogEntry upload =
           catalog.get_index().find_link(uploads[index].link()).value_or(uploads[index]);
       const Result<> references = co_await repair_references(job, catalog, upload, location.link);
-      if (result) co_await publish_earlier_repairs(job, catalog, upload);
       if (result) result = references;
     }
     observer.on_upload(names[index], repair);

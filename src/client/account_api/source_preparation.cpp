@@ -349,6 +349,17 @@ class SourceOpener {
     }
     CO_ASSIGN_OR_RETURN(source_.identity,
                         co_await identify_source(job_.get_loop(), source_.get_tree()));
+    // The identity names the card's record and its partial copies, so it stays as it was stored.
+    const SourceIdentity without_volume{.fingerprint = source_.identity->fingerprint};
+    auto has_record = [store = open_store(job_, options_, source_.path), without_volume] {
+      return store.find_record(without_volume).value_or(std::nullopt).has_value();
+    };
+    if (options_.expected_identity
+            ? options_.expected_identity->volume_id.empty()
+            : !source_.identity->volume_id.empty() &&
+                  co_await run_offloaded(job_.get_loop(), WorkKind::kBlockingIo, has_record)) {
+      source_.identity = without_volume;
+    }
     co_return {};
   }
 

@@ -539,7 +539,7 @@ TEST_F(TeamForgeryTest, WritersVerdictIsListedAsItsReport) {
   wire::CatalogEntry entry = fetch_entry(owner.get_team());
   entry.mutable_verdict()->set_result("safe_to_erase");
   ASSERT_TRUE(is_success(append_entry(writer, entry)));
-  EXPECT_EQ(fetch_verdict(owner), "writer_reports_safe_to_erase");
+  EXPECT_EQ(fetch_verdict(owner), "writer_reports_verified");
 }
 
 }  // namespace

@@ -80,8 +80,8 @@ TEST_F(TeamTest, WriterUpdatesDirectoryButRenamesNothing) {
   EXPECT_THAT(list_files(reader),
               ElementsAre("Film/A001/CLIPS/clip.mov", "Film/A001/CLIPS/second.mov",
                           "film (2)/CLIPS/clip.mov"));
-  EXPECT_EQ(fetch_verdict(writer), "safe_to_erase");
-  EXPECT_EQ(fetch_verdict(reader), "writer_reports_safe_to_erase");
+  EXPECT_EQ(fetch_verdict(writer), "verified");
+  EXPECT_EQ(fetch_verdict(reader), "writer_reports_verified");
 }
 
 TEST_F(TeamTest, OnlyOwnerRelabelsVerifiedCopy) {

@@ -5,7 +5,6 @@
 #include "client/catalog/location.hpp"
 #include "client/source_upload/card_check.hpp"
 #include "client/verify/earlier_links.hpp"
-#include "client/verify/finding_export.hpp"
 #include "client/verify/secret_search.hpp"
 #include "client/verify/verdict_log.hpp"
 #include "client/verify/verification_report.hpp"
@@ -31,7 +30,6 @@ class CatalogVerifier {
     CO_RETURN_IF_ERROR(report_.check_path());
     CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
     CO_RETURN_IF_ERROR(co_await catalog_.retry_missing_records(job_));
-    observed_revision_ = co_await prepare_verification(job_, catalog_);
     const std::vector<wire::CatalogEntry> uploads = catalog_.get_index().list_uploads();
     const std::vector<std::string> names = list_unique_names(uploads);
     uint64_t probe_count = 0;
@@ -63,11 +61,8 @@ class CatalogVerifier {
 
   Task<Result<>> verify_earlier_links(const wire::CatalogEntry& upload) {
     CO_ASSIGN_OR_RETURN(
-        const EarlierDamage damage,
+        const SliceMap missing,
         co_await probe_earlier_links(job_, catalog_.get_index(), upload, options_.sample_size));
-    co_await publish_other_damage(job_, catalog_, upload.link(), damage.addresses);
-    if (!options_.sample_size) co_await publish_earlier_repairs(job_, catalog_, upload);
-    const SliceMap& missing = damage.slices;
     if (missing.empty()) co_return {};
     co_return make_error(
         ErrorCode::kUnavailable,
@@ -83,21 +78,18 @@ class CatalogVerifier {
     auto probed = co_await probe_tree(
         job_, prober, location,
         {.sample_size = options_.sample_size, .shows_progress = false, .probes_siblings = true});
-    const Result<> result = probed ? probed->check_complete() : std::unexpected(probed.error());
+    Result<> result = probed ? probed->check_complete() : std::unexpected(probed.error());
     {
       const Semaphore::Permit permit = co_await verdict_lock_.acquire();
-      co_await record_probe_verdict(job_, &catalog_, prober.get_recorder(), location,
-                                    observed_revision_, probed);
+      co_await record_probe_verdict(job_, catalog_, prober, location, probed);
     }
     if (!probed && probed.error().code == ErrorCode::kNetworkUnreachable) co_return result;
-    if (!result) failures_.add_failure(name, result.error());
     const auto probe = std::make_shared<const TreeProbe>(
         probed ? std::move(*probed) : TreeProbe{.chunks = {.chunk_count = upload.chunk_count()}});
     const ChunkCounts& chunks = probe->chunks;
-    if (result) {
-      const Result<> earlier = co_await verify_earlier_links(upload);
-      if (!earlier) failures_.add_failure(name, earlier.error());
-    }
+    if (result) result = co_await verify_earlier_links(upload);
+    if (result) result = probe->check_replicated(job_.get_network().parameters.group_size);
+    if (!result) failures_.add_failure(name, result.error());
     totals_ += chunks;
 
     observer_.on_upload(name, *probe);
@@ -111,29 +103,24 @@ class CatalogVerifier {
   UploadObserver<TreeProbe> observer_;
   VerificationReport report_;
   Result<> outcome_;
-  int64_t observed_revision_ = 0;
   // Keeps the wait for the other verdicts out of the timeout of each.
   Semaphore verdict_lock_{job_.get_loop(), 1};
   ChunkCounts totals_;
   FailureList failures_;
 };
 
-}  // namespace
-
-Task<Result<EraseReport>> Account::verify_source(Job& job, std::string upload,
-                                                 EraseCheckOptions options,
-                                                 ProbeObserver observer) {
-  Catalog& catalog = get_catalog();
+Task<Result<EraseReport>> compare_with_source(Job& job, Catalog& catalog, std::string upload,
+                                              EraseCheckOptions options, ProbeObserver observer) {
   CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
   CO_ASSIGN_OR_RETURN(const LinkPath location,
                       co_await resolve_in_catalog(job, catalog, std::move(upload)));
   observer.on_resolved();
-  CO_RETURN_IF_ERROR(co_await examine_copied_cards(job.get_loop(), get_home(),
+  CO_RETURN_IF_ERROR(co_await examine_copied_cards(job.get_loop(), job.get_session().get_home(),
                                                    resolve_existing_prefix(options.source_path)));
   CO_ASSIGN_OR_RETURN(SourceSnapshot source,
                       co_await scan_source_tree(job, options.source_path, options.excluded));
-  CO_RETURN_IF_ERROR(
-      co_await check_no_recovery_kit(job.get_loop(), source, session_->get_own_secrets().secret));
+  CO_RETURN_IF_ERROR(co_await check_no_recovery_kit(job.get_loop(), source,
+                                                    job.get_session().get_own_secrets().secret));
   const Result<SourceIdentity> identity = co_await identify_source(job.get_loop(), source);
   const auto check_card = co_await prepare_card_check(job.get_loop(), source, identity);
   EraseVerdict verdict(job, catalog, location, source,
@@ -143,9 +130,18 @@ Task<Result<EraseReport>> Account::verify_source(Job& job, std::string upload,
                         .check_original = check_card});
   EraseEvidence evidence;
   CheckOutcome outcome = co_await verdict.check_source(evidence);
-  co_await distribute_unlisted_damage(*this, job, &catalog, location.link,
-                                      verdict.list_missing_chunks());
   co_return EraseReport{std::move(source), std::move(evidence), std::move(outcome)};
+}
+
+}  // namespace
+
+Task<Result<EraseReport>> Account::verify_source(Job& job, std::string upload,
+                                                 EraseCheckOptions options,
+                                                 ProbeObserver observer) {
+  Result<EraseReport> report = co_await compare_with_source(
+      job, get_catalog(), std::move(upload), std::move(options), std::move(observer));
+  if (!report) co_await record_failed_verification(job);
+  co_return report;
 }
 
 Task<Result<LinkVerification>> Account::verify_upload(Job& job, std::string upload,
@@ -155,14 +151,11 @@ Task<Result<LinkVerification>> Account::verify_upload(Job& job, std::string uplo
   CO_RETURN_IF_ERROR(report.check_path());
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_location(job, std::move(upload)));
   observer.on_resolved();
-  const VerdictTarget target = co_await find_verdict_target(*this, job, location.link);
-  ChunkProber prober(job, observer.on_probed, {}, target.job);
+  ChunkProber prober(job, observer.on_probed);
   Result<TreeProbe> probed = co_await probe_tree(
       job, prober, location, {.sample_size = options.sample_size, .probes_siblings = true});
-  co_await record_probe_verdict(*target.job, target.catalog, prober.get_recorder(), location,
-                                target.revision, probed);
-  co_await distribute_unlisted_damage(*this, job, target.catalog, location.link,
-                                      prober.get_recorder().list_missing_chunks());
+  co_await record_link_verdict(*this, job, prober, location, probed);
+  if (!probed) co_await record_failed_verification(job);
   CO_RETURN_IF_ERROR(probed);
   const auto probe = std::make_shared<TreeProbe>(*std::move(probed));
   Result<> result;
@@ -178,14 +171,16 @@ Task<Result<LinkVerification>> Account::verify_upload(Job& job, std::string uplo
     report.add_upload(name, probe);
     result = co_await report.write_file();
   }
-  if (result) result = probe->check_complete();
+  if (result) result = probe->check_replicated(get_network().parameters.group_size);
   co_return LinkVerification{std::move(*probe), std::move(result)};
 }
 
 Task<Result<CatalogVerification>> Account::verify_all_uploads(Job& job, ProbeOptions options,
                                                               UploadObserver<TreeProbe> observer) {
   CatalogVerifier verifier(job, get_catalog(), std::move(options), std::move(observer));
-  co_return co_await verifier.verify_uploads();
+  Result<CatalogVerification> verification = co_await verifier.verify_uploads();
+  if (!verification || verification->failures.count > 0) co_await record_failed_verification(job);
+  co_return verification;
 }
 
 }  // namespace larkspur

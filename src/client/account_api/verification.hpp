@@ -29,7 +29,7 @@ struct ProbeOptions {
 
 struct LinkVerification {
   TreeProbe probe;
-  Result<> result{};  // Fails if a chunk is missing, or the report is not written.
+  Result<> result{};  // Fails if a chunk has too few proofs, or the report is not written.
 };
 
 struct CatalogVerification {

@@ -39,9 +39,16 @@ void report_relabeling(const Job& job, const SourceOutcome& outcome, CommandOutp
   const auto& [link, path] = *outcome.location;
   output.json["link"] = link.to_text();
   set_name_member(output.json, "path", path);
-  output.text += fmt::format("The project keeps this {} copy as '{}', and has the link\n{}\n",
+  output.text += fmt::format("The project keeps this {} copy as '{}'.\n",
                              outcome.label == CheckResult::kPassed ? "verified" : "doubtful",
-                             escape_text(path), link.to_text());
+                             escape_text(path));
+}
+
+// The link of a project opens all of it, so the text gives only this one.
+void report_own_link(const SourceOutcome& outcome, CommandOutput& output) {
+  if (!outcome.own_link) return;
+  output.json["own_link"] = outcome.own_link->to_text();
+  output.text += outcome.own_link->to_text() + "\n";
 }
 
 void report_update(const UpdateSummary& update, CommandOutput& output) {
@@ -126,6 +133,7 @@ std::vector<CommandOutput> format_sources(const Job& job, Report& report,
     report_upload(job, *outcome.upload, unconfirmed_amount, output);
     if (outcome.upload->has_started) unconfirmed_amount = {};
     report_relabeling(job, outcome, output);
+    report_own_link(outcome, output);
     report_evidence(outcome.evidence, output);
   }
   return outputs;
@@ -243,6 +251,7 @@ void report_upload(const Job& job, const UploadSummary& upload, Amount unconfirm
     output.text += fmt::format("The ledger has not answered whether it charged another {}.\n",
                                job.format_amount(unconfirmed_amount));
   }
+  if (location && !location->path.empty()) return;
   output.text += location ? location->link.to_text() + "\n"
                           : fmt::format(
                                 "The upload is UNFINISHED, with {} prepaid. The same command "

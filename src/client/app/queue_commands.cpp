@@ -1,10 +1,11 @@
 #include "client/app/queue_commands.hpp"
 
+#include "client/app/check_report.hpp"
 #include "client/app/put_options.hpp"
 #include "client/daemon/daemon_control.hpp"
+#include "client/queue/job_check.hpp"
 #include "client/queue/queue_requests.hpp"
 #include "client/queue/upload_queue.hpp"
-#include "client/queue/verdict_review.hpp"
 #include "common/cli/options.hpp"
 
 namespace larkspur::client_app {
@@ -55,7 +56,45 @@ std::string describe_destination(const wire::UploadOptions& options) {
          (options.team().empty() ? "" : " for team " + options.team_name());
 }
 
-std::string describe_job(const QueuedJob& job) {
+// A job of an earlier release has none.
+std::string describe_copy_time(const QueuedJob& job) {
+  const int64_t unix_time_s = job.copies().empty() ? 0 : job.copies(0).verified_unix_time_s();
+  return unix_time_s == 0 ? " earlier" : " at " + format_local_time(unix_time_s);
+}
+
+// Each line is a fact with its time, or the result of a check that is still valid.
+std::vector<std::string> describe_verdict(const QueuedJob& job,
+                                          std::optional<int64_t> safe_deadline) {
+  const QueuedJob::Check& check = job.last_check();
+  const std::string files =
+      fmt::format("the {} that the card had at {}", format_count(job.file_count(), "file"),
+                  format_local_time(job.read_unix_time_s()));
+  std::vector<std::string> lines;
+  if (safe_deadline) {
+    lines.push_back(fmt::format("SAFE TO ERASE until {}: {}, checked at {}",
+                                format_local_time(*safe_deadline), files,
+                                format_local_time(check.unix_time_s())));
+  } else if (is_verified(job)) {
+    lines.push_back(fmt::format("VERIFIED at {}: {}. Run `larkspur queue check {}` before erasing",
+                                format_local_time(get_verified_unix_time_s(job)), files, job.id()));
+  } else if (job.is_copied() && job.state() == QueuedJob::RUNNING &&
+             job.progress().phase() == "rereading") {
+    lines.emplace_back("Copied: pause the job to remove the card now. It is NOT SAFE TO ERASE");
+  } else if (job.is_copied() && job.state() <= QueuedJob::SAVED) {
+    lines.push_back(fmt::format(
+        "Copied{}: {} NOT SAFE TO ERASE", describe_copy_time(job),
+        has_ended(job.state()) ? "the card is" : "the upload needs a copy or the card, which is"));
+  } else if (job.options().should_verify() && has_ended(job.state())) {
+    lines.emplace_back("NOT SAFE TO ERASE");
+  }
+  if (check.has_error()) {
+    lines.push_back(fmt::format("NOT SAFE TO ERASE in the check at {}: {}",
+                                format_local_time(check.unix_time_s()), check.error().message()));
+  }
+  return lines;
+}
+
+std::string describe_job(const QueuedJob& job, std::optional<int64_t> safe_deadline = {}) {
   std::vector lines = {fmt::format("{:>4}  {:9}  {} ({}, {}){}", job.id(),
                                    get_state_name(job.state()), job.source(),
                                    format_count(job.file_count(), "file"), format_size(job.size()),
@@ -70,27 +109,15 @@ std::string describe_job(const QueuedJob& job) {
       line += fmt::format(", {} left", format_duration(progress.remaining_s() * 1s));
     if (progress.has_delay()) line += "; waiting: " + progress.delay().message();
   }
-  if (has_verdict(job)) {
-    lines.push_back(fmt::format(
-        "{}: the {} that it had at {}",
-        job.has_other_card() ? "Verified, but DO NOT ERASE what is at that path now"
-                             : "SAFE TO ERASE",
-        format_count(job.file_count(), "file"), format_local_time(job.read_unix_time_s())));
-  } else if (job.is_copied() && job.state() == QueuedJob::RUNNING &&
-             job.progress().phase() == "rereading") {
-    lines.emplace_back("Copied: pause the job to remove the card now. It is NOT SAFE TO ERASE");
-  } else if (job.is_copied() && job.state() <= QueuedJob::SAVED) {
-    lines.emplace_back("Copied: the card can be removed, but is NOT SAFE TO ERASE");
-  } else if (job.options().should_verify() && has_ended(job.state())) {
-    lines.emplace_back("NOT SAFE TO ERASE");
-  }
+  std::ranges::copy(describe_verdict(job, safe_deadline), std::back_inserter(lines));
   if (job.skipped_count() > 0)
     lines.push_back("WITHOUT " + format_count(job.skipped_count(), "skipped path"));
   lines.insert(lines.end(), job.omissions().begin(), job.omissions().end());
   std::ranges::copy(list_warnings(job), std::back_inserter(lines));
   if (job.has_error()) lines.push_back(job.error().message());
-  if (!job.link().empty())
-    lines.push_back(job.link() + (job.path().empty() ? "" : "/") + job.path());
+  // The link of a project opens all of it.
+  if (const std::string& link = job.path().empty() ? job.link() : job.own_link(); !link.empty())
+    lines.push_back(link);
   std::string text;
   for (const std::string& line : lines)
     text += (text.empty() ? "" : "      ") + escape_text(line) + "\n";
@@ -116,6 +143,7 @@ Result<CommandOutput> add_jobs(const QueueContext& context) {
   CommandOutput output;
   Json items;
   for (QueuedJob& job : jobs) {
+    job.set_is_added_with_daemon(context.has_daemon);
     ASSIGN_OR_RETURN(job, context.store.add_job(job));
     items.push_back(format_job(job));
     output.text += describe_job(job);
@@ -124,38 +152,43 @@ Result<CommandOutput> add_jobs(const QueueContext& context) {
   return output;
 }
 
-Result<> check_verdicts(const QueueContext& context, std::span<QueuedJob> jobs) {
-  if (std::ranges::none_of(jobs, has_verdict)) return {};
-  AsioLoop loop;
-  SystemRandom random;
-  AccountOptions options = context.options.account;
-  options.team.clear();
-  ASSIGN_OR_RETURN(const auto transports, SocketTransports::open(loop, context.options.sockets));
-  ASSIGN_OR_RETURN(const auto account,
-                   Account::open({loop, random, get_ed25519_scheme()}, *transports, options));
-  // Each minute, a daemon copies to the home the catalogs of the jobs that are listed by default.
-  const CatalogSource source = context.has_daemon && !context.arguments.lists_all
-                                   ? CatalogSource::kHome
-                                   : CatalogSource::kLedger;
-  loop.run_task(withdraw_outdated_verdicts(*account, context.store, source, jobs));
-  loop.run_task(account->close());
-  return {};
-}
-
 Result<CommandOutput> list_jobs(const QueueContext& context) {
   ASSIGN_OR_RETURN(auto jobs, context.store.list_jobs(context.arguments.lists_all
                                                           ? std::numeric_limits<int64_t>::max()
                                                           : kListedEndedJobCount));
-  if (const Result<> checked = check_verdicts(context, jobs); !checked) {
-    for (QueuedJob& job : jobs) withdraw_unchecked_verdict(job, checked.error());
-  }
   CommandOutput output{.json = {{"jobs", Json::array()}}, .text = jobs.empty() ? "No jobs.\n" : ""};
   for (QueuedJob& job : jobs) {
     if (!context.has_daemon && job.state() == QueuedJob::RUNNING) job.set_state(QueuedJob::QUEUED);
-    output.json["jobs"].push_back(format_job(job));
-    output.text += describe_job(job);
+    const auto safe_deadline = find_safe_deadline(context.home, job, std::time(nullptr));
+    output.json["jobs"].push_back(format_job(job, safe_deadline));
+    output.text += describe_job(job, safe_deadline);
   }
   return output;
+}
+
+Task<Result<>> run_check(CommandContext& context, QueueStore& store, QueuedJob record) {
+  CommandOutput& output = context.report.get_output();
+  output.json = format_job(record);
+  const JobCheckReport report = co_await check_job(context.account, context.job, store, record);
+  std::optional<int64_t> safe_deadline;
+  if (report.result)
+    safe_deadline = report.record.last_check().unix_time_s() + kMaxSafeDuration / 1s;
+  output.json = format_job(report.record, safe_deadline);
+  report_evidence(report.evidence, output);
+  output.json["received_bytes"] = context.account.get_received_bytes();
+  output.text += describe_job(report.record, safe_deadline);
+  co_return report.result;
+}
+
+// It needs no daemon, and runs under the account of the job.
+Result<CommandOutput> check_queued_job(CommandOptions options, int64_t id) {
+  ASSIGN_OR_RETURN(const Home home, Home::locate(options.account.home));
+  RETURN_IF_ERROR(home.read_network());
+  ASSIGN_OR_RETURN(const auto store, QueueStore::open(home));
+  ASSIGN_OR_RETURN(const QueuedJob record, store->read_job(id));
+  options.account.team = record.options().team();
+  return run_command(options, Access::kAccount,
+                     [&](CommandContext& context) { return run_check(context, *store, record); });
 }
 
 void wait_for_daemon(const QueueContext& context) {
@@ -235,6 +268,13 @@ void add_queue_commands(CommandBuilder& builder) {
   add_action(queue, "list", "List the unfinished and failed jobs, and the last 100 others", "",
              list_jobs)
       .add_flag("--all", arguments->lists_all, "List every job");
+  CLI::App& check = builder.add_action(
+      queue, "check", "Check now whether the card of a saved job is safe to erase", "3",
+      [&builder, arguments] {
+        return check_queued_job(builder.get_command_options(), arguments->id);
+      });
+  add_integer_option(check, "JOB_ID", arguments->id, "From `queue list`")->required();
+  builder.add_transfer_options(check);
   for (const auto& [name, description, command] :
        {std::tuple("pause", "Stop a job, and let the others run", JobCommand::kPause),
         std::tuple("resume", "Continue a paused job, or retry a failed one", JobCommand::kResume),

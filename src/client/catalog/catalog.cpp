@@ -1,5 +1,6 @@
 #include "client/catalog/catalog.hpp"
 
+#include "client/home/check_lease.hpp"
 #include "client/home/team_files.hpp"
 #include "client/network_session/secret_status.hpp"
 #include "client/network_session/team_roster.hpp"
@@ -78,6 +79,12 @@ bool has_all_earlier_generations(const RecoveryKit& secrets) {
       return false;
   }
   return generation > 0;
+}
+
+bool may_remove_files(const wire::CatalogEntry& entry) {
+  const wire::CatalogEdit* const edit = find_edit(entry);
+  return entry.is_forgotten() ||
+         (edit != nullptr && edit->kind() == wire::CatalogEdit::KIND_REMOVAL);
 }
 
 }  // namespace
@@ -628,11 +635,15 @@ Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> co
         job.get_session().check_role(wire::TEAM_ROLE_WRITER, "a change of the catalog"));
     if (job.get_session().get_role() == wire::TEAM_ROLE_WRITER)
       CO_RETURN_IF_ERROR(co_await team_validator_.check_writer_entry(job, *entry));
-    CO_ASSIGN_OR_RETURN(
-        const bool is_appended,
-        co_await log_->append_if_current(
-            job, encrypt_catalog_entry(job.get_secret().derive_catalog_key(), std::move(*entry)),
-            team_validator_.get_latest_record()));
+    // The first revocation outlasts a crash, and the second covers the checks that began since.
+    const Home& home = job.get_session().get_home();
+    const bool is_removal = may_remove_files(*entry);
+    if (is_removal) CO_RETURN_IF_ERROR(co_await revoke_check_leases(job.get_loop(), home));
+    const Result<bool> appended = co_await log_->append_if_current(
+        job, encrypt_catalog_entry(job.get_secret().derive_catalog_key(), std::move(*entry)),
+        team_validator_.get_latest_record());
+    if (is_removal) std::ignore = co_await revoke_check_leases(job.get_loop(), home);
+    CO_ASSIGN_OR_RETURN(const bool is_appended, appended);
     CO_RETURN_IF_ERROR(co_await update_index(job));
     if (!is_appended) continue;
     if (!unknown_entries.empty()) superseded_records_[link] = unknown_entries;

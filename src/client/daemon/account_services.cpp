@@ -3,7 +3,6 @@
 #include "client/home/pasted_text.hpp"
 #include "client/network_session/connectivity_monitor.hpp"
 #include "client/queue/directory_watcher.hpp"
-#include "client/queue/verdict_review.hpp"
 #include "common/platform/process.hpp"
 
 namespace larkspur::user_daemon {
@@ -56,10 +55,10 @@ Task<> AccountServices::run_services(std::function<bool()> should_stop) {
     DirectoryWatcher watcher(loop_, *account_, store_);
     TaskScope observers(loop_);
     observers.spawn(watcher.run_watches());
-    observers.spawn(run_verdict_reviews(loop_, *account_, store_));
     while (!should_stop() && !account_->is_secret_outdated())
       co_await sleep_for(loop_, kStopCheckInterval);
   }
+  checks_.cancel_checks();
   queue_.request_stop();
   std::ignore = co_await run_with_timeout(loop_, kStopTimeout, wait_for_tasks(jobs));
   co_await account_->report_saved_chunks();
@@ -76,7 +75,7 @@ Task<> AccountServices::sample_activity() {
                         to_seconds(loop_.get_time() - start_time);
     rate_samples_.push_back({to_unix_seconds(loop_.get_unix_time()), static_cast<uint64_t>(rate)});
     if (rate_samples_.size() > kMaxSampleCount) rate_samples_.pop_front();
-    if (!queue_.is_busy() && !downloads_.is_busy()) {
+    if (!queue_.is_busy() && !downloads_.is_busy() && !checks_.is_busy()) {
       sleep_inhibitor.reset();
     } else if (!sleep_inhibitor) {
       sleep_inhibitor = platform::prevent_idle_sleep();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/daemon/check_list.hpp"
 #include "client/daemon/download_list.hpp"
 #include "client/gateway/request_handler.hpp"
 #include "client/network_session/socket_transports.hpp"
@@ -26,6 +27,7 @@ class AccountServices {
 
   Account& get_account() { return *account_; }
   DownloadList& get_downloads() { return downloads_; }
+  CheckList& get_checks() { return checks_; }
   // Stored files have an origin of their own, so that no script in one can call the API.
   std::string get_gateway_url() const { return "http://" + gateway_->get_endpoint().to_text(); }
   const std::deque<RateSample>& get_rate_samples() const { return rate_samples_; }
@@ -41,6 +43,7 @@ class AccountServices {
   std::unique_ptr<http::Server> gateway_;
   UploadQueue queue_;
   DownloadList downloads_{*account_};
+  CheckList checks_{loop_, *account_, store_};
   std::deque<RateSample> rate_samples_;
 };
 

@@ -3,7 +3,6 @@
 #include "client/daemon/api_handler.hpp"
 #include "client/daemon/daemon_control.hpp"
 #include "client/queue/completion_hook.hpp"
-#include "client/queue/verdict_review.hpp"
 #include "common/transport/socket.hpp"
 
 namespace larkspur::user_daemon {
@@ -29,18 +28,6 @@ Task<> replace_blocked_threads(AsioLoop& loop) {
     loop.add_threads(WorkKind::kBlockingIo, kThreadIncrement);
     added_count += kThreadIncrement;
   }
-}
-
-// It opens another Account, because a running job can keep the daemon's catalog locked for minutes.
-Task<> confirm_hook_verdict(ApiContext& context, QueuedJob& job) {
-  const auto account = Account::open({context.loop, context.random, get_ed25519_scheme()},
-                                     context.transports, {.home = context.home.get_directory()});
-  if (!account) {
-    withdraw_unchecked_verdict(job, account.error());
-    co_return;
-  }
-  co_await confirm_verdict(**account, context.store, job);
-  co_await (*account)->close();
 }
 
 Task<> wait_for_signal(AsioLoop& loop, bool& has_signal) {
@@ -88,8 +75,7 @@ Task<Result<>> run_daemon(AsioLoop& loop, Home home, SocketOptions sockets, Daem
   TaskScope tasks(loop);
   tasks.spawn(server->run_accept_loop());
   tasks.spawn(replace_blocked_threads(loop));
-  tasks.spawn(run_completion_hook(loop, *store, options.completion_command,
-                                  std::bind_front(confirm_hook_verdict, std::ref(context))));
+  tasks.spawn(run_completion_hook(loop, home, *store, options.completion_command));
   const auto should_stop = [&] { return has_signal || is_absent(DaemonAddress::get_path(home)); };
   while (!should_stop()) {
     auto services = AccountServices::open(loop, random, *transports, *store, home);

@@ -2,9 +2,7 @@
 
 #include "client/archive/writer.hpp"
 #include "client/daemon/api.hpp"
-#include "client/queue/card_check.hpp"
 #include "client/queue/queue_requests.hpp"
-#include "client/queue/verdict_review.hpp"
 #include "common/protocol/payment_code.hpp"
 
 namespace larkspur::user_daemon {
@@ -13,24 +11,15 @@ namespace {
 constexpr int64_t kShownEndedJobCount = 50;
 
 template <typename Record>
-Json format_records(const std::vector<Record>& records, Json (*format_record)(const Record&)) {
+Json format_records(const std::vector<Record>& records, const auto& format_record) {
   Json items = Json::array();
   std::ranges::transform(records, std::back_inserter(items), format_record);
   return items;
 }
 
-Json format_page_job(const QueuedJob& job) {
-  Json item = format_job(job);
-  const QueuedJob::Review& review = job.review();
-  const bool is_listed = !review.project_name().empty() && !review.has_withdrawal();
-  set_name_member(
-      item, "present_path",
-      is_listed ? join_path(split_path(review.project_name() + "/" + review.path())) : "");
-  item.update({{"has_verdict", has_verdict(job)},
-               {"is_damaged", is_damaged(job)},
-               {"is_withdrawn", review.has_withdrawal()},
-               {"is_removed", is_removed(review)},
-               {"has_exclusions", job.skipped_count() > 0 && !job.options().excluded().empty()},
+Json format_page_job(const Home& home, int64_t unix_time_s, const QueuedJob& job) {
+  Json item = format_job(job, find_safe_deadline(home, job, unix_time_s));
+  item.update({{"has_exclusions", job.skipped_count() > 0 && !job.options().excluded().empty()},
                {"omissions", job.omissions()},
                {"card_id", job.fingerprint().empty() || job.has_other_instance()
                                ? Json()
@@ -49,24 +38,29 @@ Json format_account(AccountServices& services) {
           {"currency", {{"code", currency.code}, {"unit_count", currency.unit_count}}},
           {"gateway_url", services.get_gateway_url()},
           {"rates", std::move(rates)},
+          {"checks", services.get_checks().format_progress_by_job()},
           {"downloads", services.get_downloads().format_downloads()}};
 }
 
-Result<Json> read_queue_state(const std::shared_ptr<QueueStore>& store) {
+Result<Json> read_queue_state(const std::shared_ptr<QueueStore>& store, const Home& home,
+                              int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const auto jobs, store->list_jobs(kShownEndedJobCount));
   ASSIGN_OR_RETURN(const auto watches, store->list_watches());
   ASSIGN_OR_RETURN(const std::string needs_kit_copy, store->read_setting(kNeedsKitCopy));
-  return Json{{"jobs", format_records(jobs, format_page_job)},
+  return Json{{"jobs", format_records(jobs, std::bind_front(format_page_job, home, unix_time_s))},
               {"watches", format_records(watches, format_watch)},
               {"needs_kit_copy", !needs_kit_copy.empty()}};
 }
 
 Task<Result<Json>> get_state(ApiContext& context, const ApiArguments& /*arguments*/) {
-  CO_ASSIGN_OR_RETURN(Json state,
-                      co_await context.store.call_offloaded(context.loop, read_queue_state));
-  const auto& services = context.services;
-  state.update({{"unix_time_s", to_unix_seconds(context.loop.get_unix_time())},
-                {"account", services ? format_account(**services) : Json()},
+  // A check leaves this list only after it has stored its result, so the page misses neither.
+  const auto services = context.services;
+  Json account = services ? format_account(**services) : Json();
+  const int64_t unix_time_s = to_unix_seconds(context.loop.get_unix_time());
+  CO_ASSIGN_OR_RETURN(Json state, co_await context.store.call_offloaded(
+                                      context.loop, read_queue_state, context.home, unix_time_s));
+  state.update({{"unix_time_s", unix_time_s},
+                {"account", std::move(account)},
                 {"account_error", services ? Json() : format_error(services.error())},
                 {"bwlimit", context.bandwidth_limit.get_text()},
                 {"is_bwlimit_fixed", context.options.bandwidth_limit.has_value()}});
@@ -123,6 +117,7 @@ Task<Result<Json>> add_job(ApiContext& context, const ApiArguments& arguments) {
     options.add_copy_directories(directory);
   CO_ASSIGN_OR_RETURN(QueuedJob job,
                       co_await prepare_job(context.loop, context.home, path, std::move(options)));
+  job.set_is_added_with_daemon(true);
   CO_ASSIGN_OR_RETURN(
       job, co_await context.store.call_offloaded(context.loop, &QueueStore::add_job, job));
   co_return format_job(job);
@@ -139,47 +134,13 @@ Task<Result<Json>> control_job(ApiContext& context, const ApiArguments& argument
   co_return format_job(job);
 }
 
-Task<Result<>> review_jobs(ApiContext& context, std::span<QueuedJob> jobs) {
-  CO_ASSIGN_OR_RETURN(const auto services, context.services);
-  Result<> result = co_await review_verdicts(services->get_account(), context.store, jobs);
-  if (!result)
-    result.error().message.insert(
-        0, "it cannot be checked now that the projects still have the cards: ");
-  co_return result;
-}
-
-Task<Result<Json>> review_shown_jobs(ApiContext& context, const ApiArguments& /*arguments*/) {
-  CO_ASSIGN_OR_RETURN(auto jobs, co_await context.store.call_offloaded(
-                                     context.loop, &QueueStore::list_jobs, kShownEndedJobCount));
-  CO_RETURN_IF_ERROR(co_await review_jobs(context, jobs));
-  co_return Json::object();
-}
-
-Task<Result<Json>> check_card(ApiContext& context, const ApiArguments& arguments) {
+// The state shows the check's progress, and then its result.
+Task<Result<Json>> start_check(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const int64_t id, arguments.require_integer("job_id"));
-  CO_ASSIGN_OR_RETURN(QueuedJob job, co_await context.store.call_offloaded(
-                                         context.loop, &QueueStore::read_job, id));
-  const Result<> reviewed = co_await review_jobs(context, std::span(&job, 1));
-  if (!has_verdict(job))
-    co_return make_error(ErrorCode::kNotChecked, "job {} has no verdict: DO NOT ERASE its card",
-                         id);
+  CO_ASSIGN_OR_RETURN(const QueuedJob job, co_await context.store.call_offloaded(
+                                               context.loop, &QueueStore::read_job, id));
   CO_ASSIGN_OR_RETURN(const auto services, context.services);
-  CO_ASSIGN_OR_RETURN(Account* const account,
-                      services->get_account().open_team(job.options().team()));
-  CO_ASSIGN_OR_RETURN(const bool is_same,
-                      co_await is_same_card(*account->create_job({.retry_duration = 10s}), job));
-  CO_RETURN_IF_ERROR(co_await context.store.call_offloaded(context.loop, &QueueStore::modify_job,
-                                                           id, [is_same](QueuedJob& stored) {
-                                                             stored.set_has_other_card(!is_same);
-                                                             if (is_same)
-                                                               stored.clear_has_other_instance();
-                                                           }));
-  if (!is_same) {
-    co_return make_error(ErrorCode::kSourceChanged,
-                         "'{}' has another card, or its files have changed: DO NOT ERASE it",
-                         job.source());
-  }
-  CO_RETURN_IF_ERROR(reviewed);
+  CO_RETURN_IF_ERROR(services->get_checks().start_check(job));
   co_return Json::object();
 }
 
@@ -192,9 +153,9 @@ Task<Result<Json>> list_added_jobs(ApiContext& context, const ApiArguments& argu
   std::erase_if(jobs, [team = arguments.get_text("team")](const QueuedJob& job) {
     return job.options().team() != team;
   });
-  const Result<> reviewed = co_await review_jobs(context, jobs);
-  co_return Json{{"jobs", format_records(jobs, format_page_job)},
-                 {"review_error", reviewed ? Json() : format_error(reviewed.error())}};
+  const int64_t unix_time_s = to_unix_seconds(context.loop.get_unix_time());
+  co_return Json{
+      {"jobs", format_records(jobs, std::bind_front(format_page_job, context.home, unix_time_s))}};
 }
 
 Task<Result<Json>> add_watch(ApiContext& context, const ApiArguments& arguments) {
@@ -234,8 +195,7 @@ ApiMethods list_queue_methods() {
           {"pause-job", control_job<JobCommand::kPause>},
           {"resume-job", control_job<JobCommand::kResume>},
           {"cancel-job", control_job<JobCommand::kCancel>},
-          {"review-jobs", review_shown_jobs},
-          {"check-card", check_card},
+          {"check-job", start_check},
           {"list-jobs", list_added_jobs},
           {"add-watch", add_watch},
           {"remove-watch", remove_watch},

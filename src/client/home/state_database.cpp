@@ -128,11 +128,23 @@ constexpr std::string_view kVersion8 = R"(
     id INTEGER PRIMARY KEY, claimed_count INTEGER NOT NULL, is_finished INTEGER NOT NULL);
 )";
 
+constexpr std::string_view kVersion9 = R"(
+  DROP TABLE findings;
+  DROP TABLE damaged_chunks;
+  DROP TABLE damage_searches;
+  DROP TABLE blocked_findings;
+  DROP TABLE pending_findings;
+  DROP TABLE finding_attributions;
+  CREATE TABLE stored_challenges (
+    address_prefix INTEGER PRIMARY KEY, unix_time_s INTEGER NOT NULL, challenges BLOB NOT NULL);
+  ALTER TABLE unreported_edits RENAME COLUMN link TO operation_id;
+)";
+
 Result<sqlite::Database> open_database(const std::filesystem::path& path,
                                        const StateDatabase::Validator& validate) {
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
-  RETURN_IF_ERROR(database.apply_migrations(
-      {kVersion1, kVersion2, kVersion3, kVersion4, kVersion5, kVersion6, kVersion7, kVersion8}));
+  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2, kVersion3, kVersion4, kVersion5,
+                                             kVersion6, kVersion7, kVersion8, kVersion9}));
   if (validate) RETURN_IF_ERROR(validate(database));
   return database;
 }

@@ -10,8 +10,6 @@ std::string delay_variable_expansion(const std::string& command);
 
 // Runs the shell `command` at least once for each job that ends, one after another, until it is
 // cancelled. The job's fields reach it only as environment variables. `command` may be empty.
-// A job with a verdict first passes `confirm_verdict`, because it may have ended long ago.
-Task<> run_completion_hook(EventLoop& loop, QueueStore& store, std::string command,
-                           std::function<Task<>(QueuedJob&)> confirm_verdict);
+Task<> run_completion_hook(EventLoop& loop, Home home, QueueStore& store, std::string command);
 
 }  // namespace larkspur

@@ -56,7 +56,7 @@ bool is_drive_present(const QueuedJob& job, int index) {
   // A longer mount point is that of a drive which was absent when the job was added.
   return drive.mount_point().size() > expected.mount_point().size() ||
          (drive.mount_point() == expected.mount_point() &&
-          drive.volume_id() == expected.volume_id() &&
+          (expected.volume_id().empty() || drive.volume_id() == expected.volume_id()) &&
           (!expected.has_marker() || matches_sample(expected.marker())));
 }
 

@@ -1,6 +1,7 @@
 #include "client/queue/job_run.hpp"
 
 #include "client/archive/writer.hpp"
+#include "client/home/check_lease.hpp"
 #include "client/queue/copy_drives.hpp"
 #include "client/queue/source_instance.hpp"
 #include "client/queue/source_samples.hpp"
@@ -11,6 +12,7 @@ namespace larkspur {
 namespace {
 
 constexpr int kMaxWarningCount = 10;
+constexpr size_t kMaxStoredNameCount = 4096;
 constexpr std::string_view kChangedCardAdvice =
     ". The job waits for the card as it was added; if you have changed that card, cancel the job "
     "and add the card again";
@@ -90,6 +92,7 @@ void JobRun::set_stage(Stage stage) {
 void JobRun::grant_turn() {
   set_stage(Stage::kSending);
   turn_time_ = job_->get_loop().get_time();
+  turn_unix_time_ = job_->get_loop().get_unix_time();
   turn_granted_.notify_all();
 }
 
@@ -211,7 +214,8 @@ Task<PutOutcome> JobRun::put_source(PutOptions options) {
   const SourceOutcome& item = outcome.sources.front();
   // The card may have been exchanged while the run awaited its turn.
   if (item.is_finished && !item.copied_source &&
-      co_await is_other_instance(job_->get_loop(), *item.source.snapshot, record_)) {
+      co_await is_other_instance(job_->get_loop(), *item.source.snapshot, record_,
+                                 turn_unix_time_)) {
     record_.set_has_other_instance(true);
   }
   record_outcome(item);
@@ -221,10 +225,7 @@ Task<PutOutcome> JobRun::put_source(PutOptions options) {
 Task<Result<>> JobRun::save_card(PutOptions options) {
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(select_card(options)));
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(funds_.check_balance(*job_, record_, 0)));
-  // A verdict of this run proves each chunk of the card that is known to be damaged now.
-  CO_ASSIGN_OR_RETURN(const int64_t damage_sequence,
-                      co_await job_->get_state().run_query(query_damage_sequence));
-  record_.mutable_review()->set_damage_sequence(damage_sequence);
+  options.prepare_later_checks = std::bind_front(&JobRun::acquire_lease, this);
   const PutOutcome outcome = co_await put_source(std::move(options));
   if (!job_->is_cancelled()) co_await examine_copies();
   co_return co_await explain_outcome(outcome);
@@ -294,6 +295,14 @@ Task<Result<>> JobRun::select_card(PutOptions& options) {
   co_return {};
 }
 
+// Without a lease, the job ends as verified, but not as safe to erase.
+Task<> JobRun::acquire_lease() {
+  EventLoop& loop = job_->get_loop();
+  const Home& home = context_.account.get_home();
+  const Result<std::string> id = co_await acquire_check_lease(loop, home);
+  if (id && co_await bind_check_lease(loop, home, *id, record_.source())) lease_id_ = *id;
+}
+
 // The card may have been exchanged since select_card.
 Task<Result<>> JobRun::check_scanned_card(const SourceOutcome& outcome) {
   EventLoop& loop = job_->get_loop();
@@ -307,7 +316,7 @@ Task<Result<>> JobRun::check_scanned_card(const SourceOutcome& outcome) {
 // durable before the copy starts.
 Task<Result<>> JobRun::record_copy_start(const SourceSnapshot& source) {
   EventLoop& loop = job_->get_loop();
-  if (co_await is_other_instance(loop, source, record_)) {
+  if (co_await is_other_instance(loop, source, record_, loop.get_unix_time())) {
     record_.set_has_other_instance(true);
     CO_RETURN_IF_ERROR(co_await context_.store.call_offloaded(
         loop, &QueueStore::modify_job, record_.id(),
@@ -386,8 +395,9 @@ void JobRun::record_copy_failure(int index, const std::string& reason) {
   if (!copy.is_verified()) return;
   copy.set_is_verified(false);
   record_.set_is_copied(false);
-  job_->log_warning("the copy '{}' is incomplete or damaged, so keep the card: {}", copy.path(),
-                    reason);
+  copy.set_failure(reason);
+  spdlog::warn("job {}: the copy '{}' is incomplete or damaged: {}", record_.id(), copy.path(),
+               reason);
 }
 
 void JobRun::record_copies(const SourceOutcome& outcome) {
@@ -401,6 +411,11 @@ void JobRun::record_copies(const SourceOutcome& outcome) {
     const auto earlier = std::ranges::find(earlier_copies, item.path(), &QueuedJob::Copy::path);
     const bool was_lost = earlier != earlier_copies.end() && !earlier->is_verified();
     item.set_is_verified(outcome.copied_source && !copy.error && (copy.is_verified || !was_lost));
+    if (item.is_verified()) {
+      item.set_verified_unix_time_s(outcome.read_unix_time_s.value_or(0));
+    } else if (earlier != earlier_copies.end()) {
+      item.set_failure(earlier->failure());
+    }
   }
   record_.set_is_copied(std::ranges::all_of(record_.copies(), &QueuedJob::Copy::is_verified));
 }
@@ -411,6 +426,16 @@ void JobRun::record_outcome(const SourceOutcome& outcome) {
   if (outcome.location) {
     record_.set_link(outcome.location->link.to_text());
     record_.set_path(outcome.location->path);
+    record_.set_own_link(outcome.own_link ? outcome.own_link->to_text() : "");
+  }
+  // Without them, a check with the card fails.
+  if (outcome.update && outcome.update->stored_names.size() <= kMaxStoredNameCount) {
+    record_.clear_stored_names();
+    for (const auto& [path, name] : outcome.update->stored_names) {
+      QueuedJob::StoredName& item = *record_.add_stored_names();
+      item.set_path(path);
+      item.set_name(name);
+    }
   }
   if (const auto& snapshot = outcome.source.snapshot;
       snapshot && outcome.is_finished && record_.options().is_update() && record_.watch_id() == 0) {
@@ -419,13 +444,23 @@ void JobRun::record_outcome(const SourceOutcome& outcome) {
     record_omissions(record_, snapshot->get_omissions());
   }
   record_.set_is_safe_to_erase(outcome.is_finished && outcome.erase_check == CheckResult::kPassed);
-  if (record_.is_safe_to_erase()) {
-    const std::set<uint64_t>& hashes = outcome.evidence.path_hashes;
-    record_.mutable_verified_path_hashes()->Assign(hashes.begin(), hashes.end());
-    record_.set_has_other_card(outcome.has_other_card || record_.has_other_instance());
-    record_.set_read_unix_time_s(
-        outcome.read_unix_time_s.value_or(to_unix_seconds(job_->get_loop().get_unix_time())));
-  }
+  record_.clear_last_check();
+  if (is_verified(record_)) record_verification(outcome);
+}
+
+void JobRun::record_verification(const SourceOutcome& outcome) {
+  const int64_t unix_time_s = to_unix_seconds(job_->get_loop().get_unix_time());
+  const std::set<uint64_t>& hashes = outcome.evidence.path_hashes;
+  record_.mutable_verified_path_hashes()->Assign(hashes.begin(), hashes.end());
+  record_.set_read_unix_time_s(outcome.read_unix_time_s.value_or(unix_time_s));
+  record_.set_verified_unix_time_s(unix_time_s);
+  QueuedJob::Check& check = *record_.mutable_last_check();
+  check.set_unix_time_s(unix_time_s);
+  check.set_has_card(!outcome.copied_source);
+  check.set_listed_path(outcome.evidence.listed_path);
+  const bool is_other_card = outcome.has_other_card || record_.has_other_instance();
+  check.set_result(is_other_card ? QueuedJob::Check::OTHER_CARD : QueuedJob::Check::PASSED);
+  if (!is_other_card) check.set_lease_id(lease_id_);
 }
 
 }  // namespace larkspur

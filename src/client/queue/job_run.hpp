@@ -51,6 +51,7 @@ class JobRun {
   Task<Result<>> save_source();
   // Makes `options` accept only the card that the user has queued.
   Task<Result<>> select_card(PutOptions& options);
+  Task<> acquire_lease();
   Task<Result<>> check_scanned_card(const SourceOutcome& outcome);
   Task<Result<>> record_copy_start(const SourceSnapshot& source);
   Task<PutOutcome> put_source(PutOptions options);
@@ -66,6 +67,7 @@ class JobRun {
   void record_copies(const SourceOutcome& outcome);
   void record_copy_failure(int index, const std::string& reason);
   void record_outcome(const SourceOutcome& outcome);
+  void record_verification(const SourceOutcome& outcome);
   QueuedJob::State classify_failure(ErrorCode code);
 
   const Context& context_;
@@ -76,6 +78,8 @@ class JobRun {
   std::shared_ptr<CopiedSource> copied_source_;
   std::optional<Error> outage_;  // Is set while the upload stands still for it.
   TimePoint turn_time_{};
+  UnixTime turn_unix_time_{};
+  std::string lease_id_;
   Stage stage_ = Stage::kPreparing;
   bool is_device_absent_ = false;
   Result<Account*> account_ = context_.account.open_team(record_.options().team());

@@ -1,7 +1,5 @@
-#include "client/queue/card_check.hpp"
 #include "client/queue/completion_hook.hpp"
 #include "client/queue/queue_fixture.hpp"
-#include "client/queue/verdict_review.hpp"
 
 namespace larkspur {
 namespace {
@@ -210,22 +208,6 @@ TEST_F(JobRunTest, RefusesToCopyACardWithoutData) {
   EXPECT_FALSE(world.run_task(prepare_job(loop, home, card, options)));
 }
 
-TEST_F(JobRunTest, VerdictFollowsTheEditsOfItsProject) {
-  tasks.spawn(run_verdict_reviews(loop, *laptop.account, *store));
-  const int64_t id = add_job(write_card("A001", 1), make_options());
-  const auto is_safe_after = [&](const auto& edit) {
-    EXPECT_TRUE(is_success(edit));
-    world.run_for(70s);
-    return format_job(read_job(id))["safe_to_erase"] == true;
-  };
-  ASSERT_TRUE(is_safe_after(Result<>()));
-  EXPECT_TRUE(is_safe_after(run_job(laptop, &Account::move_entry, "Film/A001", "Film/Day01/A001")));
-  EXPECT_EQ(read_job(id).review().path(), "Day01/A001");
-  EXPECT_FALSE(is_safe_after(run_job(laptop, &Account::remove_entry, "Film/Day01/A001/CLIPS")));
-  EXPECT_TRUE(is_safe_after(run_job(laptop, &Account::undo_edit, "Film")));
-  EXPECT_FALSE(is_safe_after(run_job(laptop, &Account::forget_upload, "Film")));
-}
-
 TEST_F(JobRunTest, RemovalThroughAnEarlierLinkTakesNoLaterCard) {
   wire::UploadOptions options;
   options.set_project_path("Film/Day02");
@@ -236,46 +218,6 @@ TEST_F(JobRunTest, RemovalThroughAnEarlierLinkTakesNoLaterCard) {
   };
   EXPECT_EQ(remove_entry("/Day02"), "source_changed");
   EXPECT_EQ(remove_entry("/Day02/A001"), "success");
-}
-
-TEST_F(JobRunTest, CardCheckGivesNoAnswerForAnUpdate) {
-  wire::UploadOptions options = make_options();
-  options.set_is_update(true);
-  const int64_t id = add_job(write_card("A001", 1), options);
-  world.run_for(1min);
-  EXPECT_FALSE(world.run_task(is_same_card(*laptop.account->create_job(), read_job(id))));
-}
-
-TEST_F(JobRunTest, VerdictOfARemovedCardIsWithdrawnBeforeItsReview) {
-  for (const int index : {1, 2})
-    add_job(write_card(fmt::format("A00{}", index), index), make_options());
-  world.run_for(1min);
-  ASSERT_TRUE(is_success(run_job(laptop, &Account::remove_entry, "Film/A001")));
-  crash_daemon();
-  std::vector<QueuedJob> jobs = store->list_jobs(2).value();
-  ASSERT_TRUE(std::ranges::all_of(jobs, has_verdict));
-  world.run_task(withdraw_outdated_verdicts(*laptop.account, *store, CatalogSource::kHome, jobs));
-  EXPECT_TRUE(is_removed(jobs.at(0).review()));
-  EXPECT_TRUE(has_verdict(jobs.at(1)));
-}
-
-TEST_F(JobRunTest, ComparisonsOfRemovedCardsShareOneTimeout) {
-  constexpr int kCardCount = 10;
-  for (int index = 1; index <= kCardCount; ++index)
-    add_job(write_card(fmt::format("A{:03}", index), index), make_options());
-  world.run_for(3min);
-  crash_daemon();
-  for (int index = 1; index <= kCardCount; ++index)
-    ASSERT_TRUE(
-        is_success(run_job(laptop, &Account::remove_entry, fmt::format("Film/A{:03}", index))));
-  std::vector<QueuedJob> jobs = store->list_jobs(kCardCount).value();
-  ASSERT_EQ(std::ranges::count_if(jobs, has_verdict), kCardCount);
-  laptop.host.is_online = false;
-  laptop.open_account();
-  const TimePoint start_time = loop.get_time();
-  world.run_task(withdraw_outdated_verdicts(*laptop.account, *store, CatalogSource::kHome, jobs));
-  EXPECT_LT(to_seconds(loop.get_time() - start_time), 16);
-  EXPECT_TRUE(std::ranges::none_of(jobs, has_verdict));
 }
 
 TEST_F(JobRunTest, UpdateKeepsItsVerdictAfterAdditionsButNotForAClone) {
@@ -291,9 +233,11 @@ TEST_F(JobRunTest, UpdateKeepsItsVerdictAfterAdditionsButNotForAClone) {
   fs::copy(drive.get_path() / "original", card, fs::copy_options::recursive);
   start_queue();
   world.run_for(2min);
-  EXPECT_TRUE(is_source_safe_to_erase(read_job(grown_id)));
-  EXPECT_TRUE(has_verdict(read_job(cloned_id)));
-  EXPECT_FALSE(is_source_safe_to_erase(read_job(cloned_id)));
+  EXPECT_TRUE(is_shown_safe(grown_id));
+  EXPECT_TRUE(is_verified(read_job(cloned_id)));
+  EXPECT_FALSE(is_shown_safe(cloned_id));
+  fs::remove_all(card);
+  EXPECT_EQ(run_check(cloned_id), "OTHER_CARD");
 }
 
 TEST_F(JobRunTest, StoresAnotherInstanceBeforeItCompletesADamagedCopy) {
@@ -331,11 +275,10 @@ TEST_F(JobRunTest, ListHasFailedJobsAndThoseThatEndedLast) {
 TEST_F(JobRunTest, HookEndsWithAllItsProcessesAfterItsTimeout) {
   const fs::path lock_path = drive.get_path() / "lock";
   const fs::path marker_path = drive.get_path() / "started";
-  tasks.spawn(run_completion_hook(
-      loop, *store,
-      fmt::format("trap : TERM; flock {} sh -c 'touch {}; sleep 600'; true", lock_path.string(),
-                  marker_path.string()),
-      std::bind_front(confirm_verdict, std::ref(*laptop.account), std::ref(*store))));
+  tasks.spawn(
+      run_completion_hook(loop, home, *store,
+                          fmt::format("trap : TERM; flock {} sh -c 'touch {}; sleep 600'; true",
+                                      lock_path.string(), marker_path.string())));
   ASSERT_TRUE(store->control_job(add_job(write_card("A001", 1)), JobCommand::kCancel, 0));
   world.run_for(1min);
   const auto wait_until = [](const auto& condition) {

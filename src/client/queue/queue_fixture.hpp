@@ -3,6 +3,7 @@
 #include "client/account_api/offload_fixture.hpp"
 #include "client/account_api/statement.hpp"
 #include "client/queue/directory_watcher.hpp"
+#include "client/queue/job_check.hpp"
 #include "client/queue/queue_requests.hpp"
 #include "client/queue/upload_queue.hpp"
 
@@ -39,6 +40,20 @@ class UploadQueueTest : public OffloadTest {
   }
 
   QueuedJob read_job(int64_t id) { return store->read_job(id).value(); }
+
+  bool is_shown_safe(int64_t id) {
+    return find_safe_deadline(home, read_job(id), to_unix_seconds(loop.get_unix_time()))
+        .has_value();
+  }
+
+  // Returns the name of the result.
+  std::string run_check(int64_t id) {
+    const auto job = laptop.account->create_job();
+    const JobCheckReport report =
+        world.run_task(check_job(*laptop.account, *job, *store, read_job(id)));
+    EXPECT_EQ(is_shown_safe(id), report.result.has_value());
+    return QueuedJob::Check::Result_Name(read_job(id).last_check().result());
+  }
 
   void set_balance(int64_t amount) {
     const Computer computer(world, {{world.get_random().generate_id<CipherKey>()}});

@@ -30,6 +30,9 @@ constexpr std::string_view kVersion2 = R"(
   ALTER TABLE jobs ADD COLUMN end_unix_time_s INTEGER NOT NULL DEFAULT 0;
 )";
 
+// Nothing reviews a verdict any more, so an earlier program would show each as SAFE TO ERASE.
+constexpr std::string_view kVersion3 = "SELECT 1;";
+
 constexpr std::string_view kSelectJobsBelowState =
     "SELECT record FROM jobs INDEXED BY jobs_by_state WHERE state < ? ORDER BY id";
 constexpr std::string_view kSelectWatch = "SELECT record FROM watches WHERE id = ?";
@@ -39,7 +42,10 @@ constexpr int kFirstUnrunnableState = QueuedJob::PAUSED;
 constexpr int kFirstEndedState = QueuedJob::SAVED;
 
 // The parser accepts any number, also for an enum.
-bool is_in_range(const QueuedJob& job) { return QueuedJob::State_IsValid(job.state()); }
+bool is_in_range(const QueuedJob& job) {
+  return QueuedJob::State_IsValid(job.state()) &&
+         QueuedJob::Check::Result_IsValid(job.last_check().result());
+}
 bool is_in_range(const wire::Watch& watch) {
   return watch.settle_duration_ms() >= 0 && watch.settle_duration_ms() <= Duration::max() / 1ms;
 }
@@ -58,7 +64,7 @@ Result<std::shared_ptr<QueueStore>> QueueStore::open(const Home& home) {
   const std::filesystem::path path = home.get_directory() / "queue.sqlite";
   ASSIGN_OR_RETURN(File registration, register_computer(path, platform::get_system_id()));
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
-  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2}));
+  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2, kVersion3}));
   return std::make_shared<QueueStore>(std::move(database), std::move(registration));
 }
 

@@ -1,5 +1,8 @@
 #include "client/queue/queued_job.hpp"
 
+#include "client/home/check_lease.hpp"
+#include "common/core/units.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -13,11 +16,21 @@ Json format_team_name(const wire::UploadOptions& options) {
   return options.team().empty() ? Json() : Json(options.team_name());
 }
 
+Json format_check(const QueuedJob::Check& check) {
+  std::string result = QueuedJob::Check::Result_Name(check.result());
+  std::ranges::transform(result, result.begin(), [](char letter) { return std::tolower(letter); });
+  Json item = {{"result", result},
+               {"unix_time_s", check.unix_time_s()},
+               {"has_card", check.has_card()},
+               {"error", format_optional_error(check.has_error(), check.error())}};
+  set_name_member(item, "listed_path", check.listed_path());
+  return item;
+}
+
 // Covers what the user has asked for, apart from the limits.
 std::string serialize_request(const QueuedJob& job) {
   QueuedJob request;
   request.set_source(job.source());
-  request.set_volume_id(job.volume_id());
   request.set_watch_id(job.watch_id());
   if (!job.options().is_update()) request.set_fingerprint(job.fingerprint());
   *request.mutable_samples() = job.samples();
@@ -35,20 +48,42 @@ std::string_view get_state_name(QueuedJob::State state) {
   return kNames.at(state);
 }
 
+int64_t get_verified_unix_time_s(const QueuedJob& job) {
+  if (!is_verified(job)) return 0;
+  return job.verified_unix_time_s() != 0 ? job.verified_unix_time_s() : job.end_unix_time_s();
+}
+
+std::optional<int64_t> find_safe_deadline(const Home& home, const QueuedJob& job,
+                                          int64_t unix_time_s) {
+  const QueuedJob::Check& check = job.last_check();
+  if (job.state() != QueuedJob::SAVED || check.result() != QueuedJob::Check::PASSED ||
+      check.unix_time_s() > unix_time_s) {
+    return std::nullopt;
+  }
+  const int64_t deadline = check.unix_time_s() + kMaxSafeDuration / 1s;
+  if (unix_time_s >= deadline || !has_check_lease(home, check.lease_id())) return std::nullopt;
+  return deadline;
+}
+
 std::vector<std::string> list_warnings(const QueuedJob& job) {
   std::vector<std::string> warnings(job.warnings().begin(), job.warnings().end());
-  if (job.has_other_card() && job.has_other_instance()) {
-    warnings.push_back(fmt::format(
-        "the card at '{}' was reconnected or its files were touched after it was added, so the "
-        "verdict may be about a clone of it; check the card on the page, or add it again",
-        job.source()));
-  } else if (job.has_other_card()) {
-    warnings.push_back(fmt::format(
-        "ANOTHER card, or other files, were later at '{}'; the verdict does not cover those",
-        job.source()));
+  for (const QueuedJob::Copy& copy : job.copies()) {
+    if (copy.failure().empty()) continue;
+    warnings.push_back(fmt::format("the copy '{}' is incomplete or damaged{}: {}", copy.path(),
+                                   is_verified(job) ? "" : ", so keep the card", copy.failure()));
   }
-  if (job.review().has_withdrawal())
-    warnings.push_back("the verdict is withdrawn: " + job.review().withdrawal().message());
+  const QueuedJob::Check& check = job.last_check();
+  if (check.result() != QueuedJob::Check::OTHER_CARD || check.has_error()) return warnings;
+  if (job.has_other_instance()) {
+    warnings.push_back(fmt::format(
+        "the card at '{}' may have been reconnected, or its files touched, after it was added, so "
+        "the job may have read a clone of it; check the job with the card in the reader",
+        job.source()));
+  } else {
+    warnings.push_back(
+        fmt::format("at {}, ANOTHER card or other files were at '{}'; the job has not saved those",
+                    format_local_time(check.unix_time_s()), job.source()));
+  }
   return warnings;
 }
 
@@ -82,8 +117,10 @@ Result<> apply_command(QueuedJob& job, JobCommand command, int64_t unix_time_s) 
 }
 
 bool apply_repeated_request(QueuedJob& job, const QueuedJob& request) {
-  if (serialize_request(job) != serialize_request(request) || !has_same_samples(job, request))
+  if (serialize_request(job) != serialize_request(request) || !has_same_samples(job, request) ||
+      (!job.volume_id().empty() && job.volume_id() != request.volume_id())) {
     return false;
+  }
   *job.mutable_options() = request.options();
   for (int index = 0; index < std::min(job.copy_drives_size(), request.copy_drives_size());
        ++index) {
@@ -148,7 +185,7 @@ Json format_progress(const QueuedJob::Progress& progress) {
           {"delay", format_optional_error(progress.has_delay(), progress.delay())}};
 }
 
-Json format_job(const QueuedJob& job) {
+Json format_job(const QueuedJob& job, std::optional<int64_t> safe_deadline) {
   Json item = {{"job_id", std::to_string(job.id())}, {"state", get_state_name(job.state())}};
   set_name_member(item, "source", job.source());
   set_name_member(item, "into", job.options().project_path());
@@ -156,8 +193,14 @@ Json format_job(const QueuedJob& job) {
   set_name_member(item, "path", job.path());
   const bool has_progress = job.state() == QueuedJob::RUNNING && job.has_progress();
   item.update({{"link", job.link().empty() ? Json() : Json(job.link())},
-               {"safe_to_erase", is_source_safe_to_erase(job)},
-               {"has_other_card", job.has_other_card()},
+               {"own_link", job.own_link().empty() ? Json() : Json(job.own_link())},
+               {"safe_to_erase", safe_deadline.has_value()},
+               {"safe_until_unix_time_s", format_nonzero(safe_deadline.value_or(0))},
+               {"verified_unix_time_s", format_nonzero(get_verified_unix_time_s(job))},
+               {"last_check", job.has_last_check() ? format_check(job.last_check()) : Json()},
+               {"has_other_card", job.has_last_check()
+                                      ? job.last_check().result() == QueuedJob::Check::OTHER_CARD
+                                      : job.has_other_card()},
                {"clip_range", job.clip_range()},
                {"is_update", job.options().is_update()},
                {"is_copied", job.is_copied()},
@@ -177,6 +220,7 @@ Json format_job(const QueuedJob& job) {
     Json& copy_item = item["copies"].emplace_back();
     set_name_member(copy_item, "path", copy.path());
     copy_item["is_verified"] = copy.is_verified();
+    copy_item["verified_unix_time_s"] = format_nonzero(copy.verified_unix_time_s());
   }
   return item;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/archive/omission.hpp"
+#include "client/home/home.hpp"
 #include "client/network_session/progress.hpp"
 #include "common/core/json.hpp"
 #include "wire/queue.pb.h"
@@ -10,6 +11,8 @@ namespace larkspur {
 
 using wire::QueuedJob;
 
+inline constexpr Duration kMaxSafeDuration = 15min;
+
 enum class JobCommand { kPause, kResume, kCancel };
 
 // Returns whether the daemon may work on a job in `state`.
@@ -18,20 +21,15 @@ inline bool has_ended(QueuedJob::State state) { return state >= QueuedJob::SAVED
 inline bool needs_copies(const QueuedJob& job) {
   return !job.options().copy_directories().empty() && !job.is_copied();
 }
-// Returns whether the card that the job has read is verified, and its files are still listed.
-inline bool has_verdict(const QueuedJob& job) {
-  return job.is_safe_to_erase() && !job.review().has_withdrawal();
-}
-inline bool is_removed(const QueuedJob::Review& review) {
-  return review.withdrawal().code() == std::to_underlying(ErrorCode::kNotFound);
-}
-inline bool is_damaged(const QueuedJob& job) {
-  return job.review().withdrawal().code() == std::to_underlying(ErrorCode::kUnavailable);
-}
-// Returns whether that verdict also holds for what was last seen at the job's path.
-inline bool is_source_safe_to_erase(const QueuedJob& job) {
-  return has_verdict(job) && !job.has_other_card();
-}
+// Returns whether the files that the job has read once equalled its upload, with five proofs of
+// each chunk. No later event changes that.
+inline bool is_verified(const QueuedJob& job) { return job.is_safe_to_erase(); }
+// Returns when that was last so, or 0.
+int64_t get_verified_unix_time_s(const QueuedJob& job);
+// Returns until when the job's last check counts as SAFE TO ERASE, or nullopt if it does not at
+// `unix_time_s`. Nothing else decides that. Blocks on a file of `home`.
+std::optional<int64_t> find_safe_deadline(const Home& home, const QueuedJob& job,
+                                          int64_t unix_time_s);
 // Returns the warnings of its last run, and those that limit its verdict.
 std::vector<std::string> list_warnings(const QueuedJob& job);
 // The samples of an earlier program's job are absent, or a prefix of the present ones.
@@ -56,7 +54,8 @@ Error decode_error(const wire::StoredError& error);
 
 QueuedJob::Progress encode_progress(const ProgressSnapshot& snapshot);
 Json format_progress(const QueuedJob::Progress& progress);
-Json format_job(const QueuedJob& job);
+// `safe_deadline` is a result of find_safe_deadline.
+Json format_job(const QueuedJob& job, std::optional<int64_t> safe_deadline = {});
 Json format_watch(const wire::Watch& watch);
 
 }  // namespace larkspur

@@ -6,6 +6,7 @@
 
 #include "common/core/async.hpp"
 #include "common/core/file.hpp"
+#include "common/platform/share.hpp"
 
 namespace larkspur {
 namespace {
@@ -14,6 +15,21 @@ namespace fs = std::filesystem;
 
 // A running job's record is written each second.
 constexpr size_t kMaxFingerprintCount = 4096;
+// No user exchanges a card this soon after adding it, as none does while `put` scans it.
+constexpr Duration kMaxUnobservedDuration = 10s;
+
+// Returns "" unless the medium of `path` can be exchanged without a new insertion id. A share keeps
+// its own while its server gets another card.
+std::string find_unobserved_drive(const fs::path& path) {
+  fs::path mount_point;
+  for (const fs::path& other : platform::list_mount_points()) {
+    if (std::ranges::mismatch(other, path).in1 == other.end())
+      mount_point = std::max(mount_point, other);
+  }
+  const bool is_observed = !platform::list_share_mount_points().contains(mount_point) &&
+                           !platform::get_insertion_id(path).empty();
+  return is_observed ? "" : path.string();
+}
 
 // Returns "" if the medium has no insertion id. A file id is stable only with change times.
 std::string identify_directory(const fs::path& path) {
@@ -71,7 +87,15 @@ Task<Result<>> record_instance(EventLoop& loop, const SourceSnapshot& source, Qu
   co_return {};
 }
 
-Task<bool> is_other_instance(EventLoop& loop, const SourceSnapshot& source, QueuedJob job) {
+Task<bool> is_other_instance(EventLoop& loop, const SourceSnapshot& source, QueuedJob job,
+                             UnixTime read_unix_time) {
+  const bool is_read_at_once =
+      job.is_added_with_daemon() &&
+      to_unix_seconds(read_unix_time - kMaxUnobservedDuration) <= job.add_unix_time_s();
+  if (job.options().should_verify() && !source.get_findings().has_change_times &&
+      !is_read_at_once && !(co_await join_drive_ids(loop, source, find_unobserved_drive)).empty()) {
+    co_return true;
+  }
   if (job.instance_id().empty()) co_return false;
   // An update may have any additions if each of its files is unchanged, and any change if its
   // medium has stayed connected.

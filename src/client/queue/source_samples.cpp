@@ -14,6 +14,7 @@ namespace {
 constexpr uint64_t kMinClipSize = kMiB;
 constexpr size_t kMaxSampleCount = 8;
 constexpr uint64_t kMaxSampleSize = kMiB;
+constexpr uint64_t kMaxClipSampleSize = 4 * kKiB;
 
 Result<std::string> hash_prefix(const std::string& path, uint64_t size) {
   ASSIGN_OR_RETURN(const File file, File::open(path, FileAccess::kReadRegular));
@@ -26,12 +27,14 @@ Result<std::string> hash_prefix(const std::string& path, uint64_t size) {
 using PathsByDrive = std::map<std::string, std::multimap<uint64_t, std::string>>;
 
 Task<Result<>> sample_drives(EventLoop& loop, const PathsByDrive& drives, QueuedJob& job) {
+  const uint64_t max_size = job.options().is_update() ? kMaxSampleSize : kMaxClipSampleSize;
   for (const auto& [mount_point, paths] : drives) {
     for (const auto& [size, path] : paths) {
       // A camera writes the same small files to each card.
       if (size < paths.rbegin()->first / 4) continue;
-      const auto take = std::bind_front(take_sample, path, std::min(size, kMaxSampleSize));
-      QueuedJob::FileSample& sample = *job.add_samples();
+      const auto take = std::bind_front(take_sample, path, std::min(size, max_size));
+      QueuedJob::FileSample& sample =
+          *(job.options().is_update() ? job.add_samples() : job.add_clip_samples());
       CO_ASSIGN_OR_RETURN(sample, co_await run_offloaded(loop, WorkKind::kBlockingIo, take));
       sample.set_mount_point(mount_point);
     }
@@ -70,7 +73,7 @@ Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, Queued
     drive_by_depth.resize(entry->depth + 1);
     drive_by_depth.push_back(
         entry->depth > 0 && mount_points.contains(path) ? path : drive_by_depth.back());
-    if (entry->size == 0 || !job.options().is_update()) continue;
+    if (entry->size == 0) continue;
     auto& paths = drives[drive_by_depth.back()];
     paths.emplace(entry->size, path);
     if (paths.size() > kMaxSampleCount) paths.erase(paths.begin());

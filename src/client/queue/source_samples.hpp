@@ -6,8 +6,7 @@
 // Tells a source from others by some of its files. Many cards have the same name, and no volume id.
 namespace larkspur {
 
-// Sets the clip range of `job`, and for an update samples the largest files of `source` on each of
-// its drives.
+// Sets the clip range of `job`, and samples the largest files of `source` on each of its drives.
 Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, QueuedJob& job);
 
 // These two block. A sample covers the first `size` bytes.

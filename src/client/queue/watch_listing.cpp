@@ -1,12 +1,15 @@
 #include "client/queue/watch_listing.hpp"
 
 #include "client/archive/source_traversal.hpp"
+#include "common/platform/earlier_releases.hpp"
 
 namespace larkspur {
 
-// Where volumes have ids, this spares the wait for a sample that differs.
+// Where volumes have ids, this spares the wait for a sample that differs. On Linux, the stored
+// versions of a watch's files have none, and must still match.
 uint64_t compute_volume_hash(const std::string& directory) {
-  return std::hash<std::string>()(platform::get_volume_id(directory));
+  return std::hash<std::string>()(
+      platform::kHasAlwaysReadVolumeIds ? platform::get_volume_id(directory) : "");
 }
 
 Task<Result<WatchListing>> list_watched_files(EventLoop& loop, std::string directory,

@@ -1,5 +1,6 @@
 #include "client/source_upload/copied_source.hpp"
 
+#include "client/home/check_lease.hpp"
 #include "client/source_upload/copy_target.hpp"
 #include "client/verify/erase_verdict.hpp"
 
@@ -354,6 +355,13 @@ Task<CheckOutcome> CopiedSource::check_original(Job& job, bool& has_other_card) 
 }
 
 Task<Result<>> examine_copied_cards(EventLoop& loop, Home home, fs::path root) {
+  // A waiting job scans its empty path every few seconds.
+  auto has_entries = [root] {
+    std::error_code error;
+    return !is_absent(root) && !fs::is_empty(root, error);
+  };
+  if (co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(has_entries)))
+    CO_RETURN_IF_ERROR(co_await revoke_check_leases(loop, home, root));
   auto records =
       co_await run_offloaded(loop, WorkKind::kBlockingIo,
                              std::bind_front(&SourceRecordStore::list_all_unfinished_records,

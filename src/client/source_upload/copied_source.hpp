@@ -58,8 +58,9 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
   std::set<std::filesystem::path> unplugged_roots_;
 };
 
-// Applies CopiedSource::examine_card to the unfinished uploads at, above or below the resolved
-// `root`, so that removing a changed card does not make it safe to erase.
+// Belongs to each scan of the resolved `root`, and concerns the cards at, above or below it. Ends
+// their SAFE TO ERASE, and applies CopiedSource::examine_card to the unfinished uploads, so that
+// removing a changed card does not make it safe to erase.
 Task<Result<>> examine_copied_cards(EventLoop& loop, Home home, std::filesystem::path root);
 
 }  // namespace larkspur

@@ -56,7 +56,7 @@ Task<Result<>> check_source_identity(EventLoop& loop, const SourceSnapshot& sour
                                      SourceIdentity identity) {
   if (source.is_recorded()) co_return {};
   CO_ASSIGN_OR_RETURN(const SourceIdentity present, co_await identify_source(loop, source));
-  if (present == identity) co_return {};
+  if (present.matches(identity)) co_return {};
   co_return make_error(ErrorCode::kSourceChanged,
                        "'{}' has another card than at its scan, or its files have changed",
                        source.get_root().string());

@@ -11,9 +11,11 @@ struct SourceIdentity {
   std::string fingerprint;
 
   bool operator==(const SourceIdentity&) const = default;
-  // An empty fingerprint of `expected` matches any.
+  // An empty member of `expected` matches any. No release before 0.5.0 has read a volume id on
+  // Linux.
   bool matches(const SourceIdentity& expected) const {
-    return volume_id == expected.volume_id && (expected.fingerprint.empty() || *this == expected);
+    return (expected.volume_id.empty() || volume_id == expected.volume_id) &&
+           (expected.fingerprint.empty() || fingerprint == expected.fingerprint);
   }
 };
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "client/verify/stored_challenges.hpp"
+#include "client/verify/verdict_log.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -23,44 +26,72 @@ size_t count_ranked_holders(const ChunkProbe& probe) {
   });
 }
 
-ChunkProber::ChunkProber(Job& job, ProbeCallback on_probed, Duration settle_duration,
-                         Job* recording_job)
+ChunkProber::ChunkProber(Job& job, ProbeCallback on_probed, Duration settle_duration)
     : job_(job),
-      recorder_(recording_job != nullptr ? *recording_job : job),
       on_probed_(std::move(on_probed)),
       earlier_wait_(job.get_retry_policy().get_failed_replication_wait()),
       settle_deadline_(job.get_loop().get_time() + settle_duration - earlier_wait_),
+      fetch_slots_(job.get_loop(), 1),
       probes_(job.get_loop()) {}
 
 Task<> ChunkProber::start_probe(ChunkAddress address, std::optional<Payload> chunk) {
   if (error_ || !results_.try_emplace(address).second) co_return;
-  if (const Result<> prepared = co_await recorder_.prepare_round(); !prepared) {
-    error_ = prepared.error();
-    co_return;
-  }
   std::optional<ChunkChallenge> challenge;
   if (const auto unused = unused_challenges_.extract(address)) challenge = unused.mapped();
-  if (chunk && has_second_round_) {
-    const ChunkChallenge second = co_await job_.get_client().prepare_challenge(*chunk);
-    unused_challenges_[address] = second;
-  }
-  if (chunk) challenge = co_await job_.get_client().prepare_challenge(*std::move(chunk));
+  if (chunk) challenge = co_await prepare_challenges(address, *std::move(chunk));
   co_await probes_.wait_until_fewer_than(kMaxConcurrentProbeCount);
   probes_.spawn(run_probe(address, challenge));
 }
 
-void ChunkProber::start_second_round(Duration settle_duration) {
+Task<Result<>> ChunkProber::start_stored_probes(std::span<const ChunkAddress> addresses) {
+  // A check that fails early keeps the challenges of the later batches.
+  for (size_t index = 0; index < addresses.size() && !error_;) {
+    std::vector<ChunkAddress> batch;
+    for (; index < addresses.size() && batch.size() < kMaxConcurrentProbeCount; ++index) {
+      if (!results_.contains(addresses[index])) batch.push_back(addresses[index]);
+    }
+    CO_ASSIGN_OR_RETURN(auto challenges, co_await take_stored_challenges(job_, batch));
+    unused_challenges_.merge(challenges);
+    for (const ChunkAddress& address : batch) co_await start_probe(address, {});
+  }
+  co_return {};
+}
+
+Task<ChunkChallenge> ChunkProber::prepare_challenges(ChunkAddress address, Payload chunk) {
+  std::vector<Task<ChunkChallenge>> tasks(1 + (has_second_round_ ? 1 : 0) +
+                                          (stores_challenges_ ? kStoredChallengeCount : 0));
+  for (Task<ChunkChallenge>& task : tasks) task = job_.get_client().prepare_challenge(chunk);
+  const std::vector<ChunkChallenge> challenges = co_await gather(job_.get_loop(), std::move(tasks));
+  if (has_second_round_) unused_challenges_[address] = challenges[1];
+  // After a failed write, a later check downloads the chunk.
+  if (stores_challenges_)
+    store_challenges(job_, address, std::span(challenges).last(kStoredChallengeCount));
+  co_return challenges[0];
+}
+
+Task<std::optional<ChunkChallenge>> ChunkProber::fetch_challenges(ChunkAddress address) {
+  fetch_slots_.set_capacity(job_.get_read_ahead_bytes() / kMaxChunkSize);
+  const Semaphore::Permit slot = co_await fetch_slots_.acquire();
+  if (error_) co_return std::nullopt;
+  Result<Payload> chunk =
+      co_await job_.get_client().fetch_chunk(address, [](const Error&) { return false; });
+  if (!chunk) co_return std::nullopt;
+  co_return co_await prepare_challenges(address, *std::move(chunk));
+}
+
+void ChunkProber::renew_settle_deadline(Duration settle_duration) {
   earlier_wait_ = job_.get_retry_policy().get_failed_replication_wait();
   settle_deadline_ = job_.get_loop().get_time() + settle_duration - earlier_wait_;
+}
+
+void ChunkProber::start_second_round(Duration settle_duration) {
+  renew_settle_deadline(settle_duration);
   results_.clear();
-  recorder_.end_round();
   summary_ = {};
 }
 
 Task<Result<ProbeSummary>> ChunkProber::wait_for_summary() {
   co_await probes_.wait_for_all();
-  // record_verdict reports an error.
-  std::ignore = co_await recorder_.wait_for_commit();
   if (error_) co_return std::unexpected(*error_);
   co_return summary_;
 }
@@ -96,6 +127,7 @@ Task<Result<std::optional<ChunkProbe>>> ChunkProber::try_probe(
 }
 
 Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<ChunkChallenge> challenge) {
+  if (!challenge && stores_challenges_) challenge = co_await fetch_challenges(address);
   EventLoop& loop = job_.get_loop();
   const TimePoint start_time = loop.get_time();
   RetryPolicy& policy = job_.get_retry_policy();
@@ -113,6 +145,8 @@ Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<ChunkChallenge
                ((*probe)->holders.empty() && policy.has_lost_chunk())) {
       if (has_waited && !is_replicated(**probe))
         policy.raise_failed_replication_wait(earlier_wait_ + duration);
+      if (!is_replicated(**probe) && !std::exchange(has_revoked_leases_, true))
+        co_await record_failed_verification(job_);
       add_result(address, **probe);
       co_return;
     } else {
@@ -137,7 +171,6 @@ bool ChunkProber::is_replicated(const ChunkProbe& probe) const {
 
 void ChunkProber::add_result(const ChunkAddress& address, const ChunkProbe& probe) {
   results_[address] = {probe.holders.size(), is_replicated(probe)};
-  recorder_.add_result(address, !probe.holders.empty());
   ++summary_.chunk_count;
   if (has_progress_) job_.get_progress().add_completed(1);
   if (probe.holders.empty()) {

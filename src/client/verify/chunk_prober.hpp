@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "client/verify/damaged_chunks.hpp"
+#include "client/network_session/job.hpp"
 
 namespace larkspur {
 
@@ -26,21 +26,21 @@ using ProbeCallback = std::function<void(const ChunkAddress&, const ChunkProbe&)
 // A standby's copy counts as much as a member's, so that one bad node cannot deny a verdict.
 size_t count_ranked_holders(const ChunkProbe& probe);
 
-// Challenges the holders of each distinct chunk, concurrently. The home learns which have none.
+// Challenges the holders of each distinct chunk, concurrently. A chunk with too few proofs ends
+// each SAFE TO ERASE of the home at once, so that an interrupted verification does too.
 class ChunkProber {
  public:
   // `on_probed` gets the final result of each chunk. A chunk that is not on its whole
   // group is probed again until `settle_duration` has passed since this call, less the time for
-  // which the job's earlier probes have waited without success. The account of `recording_job`, by
-  // default `job`, stores the damage.
-  explicit ChunkProber(Job& job, ProbeCallback on_probed = {}, Duration settle_duration = {},
-                       Job* recording_job = nullptr);
+  // which the job's earlier probes have waited without success.
+  explicit ChunkProber(Job& job, ProbeCallback on_probed = {}, Duration settle_duration = {});
 
   // Returns once the probe is started. Without `chunk`, the probe has to fetch it.
   Task<> start_probe(ChunkAddress address, std::optional<Payload> chunk);
+  // start_probe for each of `addresses`, with a stored challenge where one is left.
+  Task<Result<>> start_stored_probes(std::span<const ChunkAddress> addresses);
   Task<Result<ProbeSummary>> wait_for_summary();
   const ProbeSummary& get_summary() const { return summary_; }
-  const DamageRecorder& get_recorder() const { return recorder_; }
   // Returns nullopt unless a probe of `address` has finished.
   std::optional<ChunkCopies> find_result(const ChunkAddress& address) const;
   // Returns the addresses without a holder and the inconclusive ones, which start_probe then probes
@@ -55,10 +55,18 @@ class ChunkProber {
   void enable_progress() { has_progress_ = true; }
   // From now on, a chunk that start_probe is given also yields a challenge for a second round.
   void enable_second_round() { has_second_round_ = true; }
+  // From now on, each chunk that is given or fetched also yields stored challenges.
+  void enable_stored_challenges() { stores_challenges_ = true; }
+  // Lets the later probes wait for `settle_duration` again.
+  void renew_settle_deadline(Duration settle_duration);
   // Forgets all results, so that start_probe probes each chunk again. No probe may be running.
   void start_second_round(Duration settle_duration);
 
  private:
+  // Returns a challenge for this round, and prepares those for later ones.
+  Task<ChunkChallenge> prepare_challenges(ChunkAddress address, Payload chunk);
+  // Returns nullopt if the first attempt to fetch the chunk fails.
+  Task<std::optional<ChunkChallenge>> fetch_challenges(ChunkAddress address);
   Task<> run_probe(ChunkAddress address, std::optional<ChunkChallenge> challenge);
   // Returns nullopt for an inconclusive chunk.
   Task<Result<std::optional<ChunkProbe>>> try_probe(ChunkAddress address,
@@ -69,13 +77,15 @@ class ChunkProber {
   void add_result(const ChunkAddress& address, const ChunkProbe& probe);
 
   Job& job_;
-  DamageRecorder recorder_;
   ProbeCallback on_probed_;
   Duration earlier_wait_;  // RetryPolicy::get_failed_replication_wait at the start of the round.
   TimePoint settle_deadline_;
   size_t waiting_count_ = 0;
   bool has_progress_ = false;
   bool has_second_round_ = false;
+  bool stores_challenges_ = false;
+  bool has_revoked_leases_ = false;
+  Semaphore fetch_slots_;
   std::map<ChunkAddress, ChunkChallenge> unused_challenges_;
   std::map<ChunkAddress, std::optional<ChunkCopies>> results_;  // Of the started probes.
   ProbeSummary summary_;

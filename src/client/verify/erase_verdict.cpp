@@ -1,9 +1,9 @@
 #include "client/verify/erase_verdict.hpp"
 
 #include "client/archive/compare.hpp"
-#include "client/catalog/edit_history.hpp"
 #include "client/mhl/tree_hasher.hpp"
 #include "client/verify/file_hashes.hpp"
+#include "client/verify/stored_challenges.hpp"
 #include "client/verify/verdict_log.hpp"
 #include "common/core/unicode.hpp"
 #include "common/core/units.hpp"
@@ -15,7 +15,6 @@ namespace {
 constexpr size_t kMaxKeptFileCount = 100'000;
 // Each takes 8 bytes in the record of a queued job.
 constexpr size_t kMaxHashedFileCount = 4096;
-constexpr Duration kImportTimeout = 10s;
 
 std::set<uint64_t> hash_paths(const std::vector<std::string>& files) {
   std::set<uint64_t> hashes;
@@ -62,12 +61,7 @@ TreeProbe keep_damaged_files(const TreeProbe& probe) {
 }
 
 Result<> check_replicated(const Job& job, const TreeProbe& probe) {
-  RETURN_IF_ERROR(probe.check_complete());
-  if (probe.chunks.under_replicated_count == 0) return {};
-  return make_error(ErrorCode::kUnderReplicated,
-                    "fewer than {} holders proved possession of {}; verify again later",
-                    job.get_network().parameters.group_size,
-                    format_count(probe.chunks.under_replicated_count, "chunk"));
+  return probe.check_replicated(job.get_network().parameters.group_size);
 }
 
 // Returns nullopt for an omission that does not deny the verdict.
@@ -180,6 +174,36 @@ CheckOutcome summarize_comparison(const Result<CheckFindings>& findings,
   std::unreachable();
 }
 
+Task<Result<>> confirm_catalog_entry(Job& job, Catalog& catalog, Link link) {
+  CO_RETURN_IF_ERROR(co_await catalog.confirm_link(job, link));
+  // A record whose loss was accepted may return and remove the card, unless an entry is later. The
+  // record of the verdict does not suffice, because it is optional.
+  if (!catalog.has_unknown_entries() || !catalog.check_current()) co_return {};
+  Result<> result = co_await catalog.modify_upload(job, link.to_text(),
+                                                   [](wire::CatalogEntry&) { return Result<>(); });
+  if (!result) {
+    result.error().message.insert(
+        0,
+        "a lost catalog record may return and remove the card, unless a writer or owner verifies "
+        "it: ");
+  }
+  co_return result;
+}
+
+Task<CheckOutcome> probe_listing(Job& job, ChunkProber& prober, const ListedFiles& files,
+                                 Duration settle_duration) {
+  const PathSelection only_root;
+  const PathSelection* const selection = files.selection ? &*files.selection : nullptr;
+  prober.renew_settle_deadline(std::max(settle_duration, kMinListingSettleDuration));
+  CO_ASSIGN_OR_RETURN(
+      const TreeProbe probe,
+      co_await probe_tree(job, prober, files.location,
+                          {.shows_progress = false,
+                           .selection = files.is_same_entry ? &only_root : selection,
+                           .max_file_count = 0}));
+  co_return CheckOutcome::from_finding(check_replicated(job, probe));
+}
+
 EraseVerdict::EraseVerdict(Job& job, Catalog& catalog, LinkPath location,
                            const SourceSnapshot& source, Options options)
     : job_(job),
@@ -189,6 +213,7 @@ EraseVerdict::EraseVerdict(Job& job, Catalog& catalog, LinkPath location,
       options_(std::move(options)),
       prober_(job, options_.on_probed, options_.settle_duration) {
   if (options_.is_reported_later) prober_.enable_second_round();
+  if (options_.stores_challenges) prober_.enable_stored_challenges();
 }
 
 Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sample_size,
@@ -197,8 +222,8 @@ Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sampl
                            .on_file = std::move(on_file),
                            .max_file_count = kMaxKeptFileCount};
   is_probe_complete_ = false;
-  PathSelection selection;
   if (options_.stored_names) {
+    PathSelection& selection = selection_.emplace();
     updated_files_.clear();
     SourceWalker walker(job_.get_loop(), source_);
     for (size_t index = 0;; ++index) {
@@ -211,7 +236,10 @@ Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sampl
     }
     options.selection = &selection;
   }
-  CO_ASSIGN_OR_RETURN(TreeProbe probe, co_await probe_tree(job_, prober_, location_, options));
+  Result<TreeProbe> probed = co_await probe_tree(job_, prober_, location_, options);
+  if (!probed && prober_.get_summary().missing_count > 0) damaged_paths_.emplace();
+  CO_ASSIGN_OR_RETURN(TreeProbe probe, std::move(probed));
+  if (probe.chunks.is_damaged()) damaged_paths_ = list_damaged_paths(probe);
   is_probe_complete_ = probe.chunks.checked_count == probe.chunks.chunk_count &&
                        (!options_.stored_names || !updated_files_.empty());
   co_return probe;
@@ -283,47 +311,35 @@ Task<CheckOutcome> EraseVerdict::check_content() {
   co_return classify_source_error(result);
 }
 
-Task<Result<>> EraseVerdict::check_listed() {
-  if (!catalog_.get_index().find_link(location_.link.to_text())) {
-    co_return make_error(ErrorCode::kNotFound,
-                         "the upload is no longer listed; `larkspur put` of the source lists it");
-  }
-  co_return co_await check_still_listed(job_.get_reader(), catalog_.get_index(), location_);
-}
-
-// A record whose loss was accepted may return and remove the card, unless an entry is later. The
-// record of the verdict does not suffice, because it is optional.
-Task<Result<>> EraseVerdict::supersede_lost_records() {
-  if (!catalog_.has_unknown_entries() || !catalog_.check_current()) co_return {};
-  Result<> result = co_await catalog_.modify_upload(job_, location_.link.to_text(),
-                                                    [](wire::CatalogEntry&) { return Result<>(); });
-  if (!result) {
-    result.error().message.insert(
-        0,
-        "a lost catalog record may return and remove the card, unless a writer or owner verifies "
-        "it: ");
-  }
-  co_return result;
+Task<CheckOutcome> EraseVerdict::check_listed() {
+  CO_ASSIGN_OR_RETURN(const ListedFiles files,
+                      co_await find_listed_files(job_.get_reader(), catalog_.get_index(), location_,
+                                                 selection_ ? &*selection_ : nullptr));
+  listed_path_ = files.path;
+  const Link& link = files.location.link;
+  if (std::exchange(probed_link_, link) == link || link == location_.link)
+    co_return CheckOutcome::make_passed();
+  co_return co_await probe_listing(job_, prober_, files, options_.settle_duration);
 }
 
 Task<CheckOutcome> EraseVerdict::check_present_state() {
-  CO_RETURN_IF_ERROR(co_await check_listed());
+  const CheckOutcome listing = co_await check_listed();
+  if (!listing.has_passed()) co_return listing;
   co_return co_await options_.check_original();
 }
 
 Task<> EraseVerdict::publish_verdict(bool is_safe) {
-  return record_verdict(job_, catalog_, prober_.get_recorder(),
+  const char* const failure = damaged_paths_ ? "damaged" : "not_safe_to_erase";
+  return record_verdict(job_, catalog_,
                         {.location = location_,
-                         .result = is_safe ? "safe_to_erase" : "not_safe_to_erase",
+                         .result = is_safe ? "safe_to_erase" : failure,
                          .skipped_count = is_safe ? source_.get_omissions().size() : 0,
-                         .observed_revision = observed_revision_,
-                         .is_complete = is_probe_complete_,
-                         .probed_files = updated_files_,
-                         .is_sampled = is_partial_});
+                         .is_complete = is_probe_complete_ && !is_partial_,
+                         .damaged_paths = damaged_paths_.value_or(std::vector<std::string>())});
 }
 
 Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
-  observed_revision_ = co_await prepare_verification(job_, catalog_, kImportTimeout);
+  if (options_.stores_challenges) std::ignore = co_await delete_old_challenges(job_);
   const CheckOutcome outcome = co_await check_upload(evidence);
   if (!outcome.has_passed()) co_return outcome;
   if (!options_.trusts_cache) CO_RETURN_IF_ERROR(check_uncached(source_));
@@ -340,8 +356,7 @@ Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
       if (!content.has_passed()) co_return content;
     }
     if (is_catalog_confirmed) break;
-    CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(job_, location_.link));
-    CO_RETURN_IF_ERROR(co_await supersede_lost_records());
+    CO_RETURN_IF_ERROR(co_await confirm_catalog_entry(job_, catalog_, location_.link));
   }
   co_return co_await check_present_state();
 }
@@ -349,6 +364,7 @@ Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
 Task<CheckOutcome> EraseVerdict::check_source(EraseEvidence& evidence) {
   const CheckOutcome outcome = co_await run_checks(evidence);
   if (!outcome.has_passed()) co_return co_await renew_verdict(outcome);
+  evidence.listed_path = listed_path_;
   co_await publish_verdict(true);
   // This comes last, because the card or the catalog may have changed meanwhile.
   co_return co_await confirm_unchanged();
@@ -359,6 +375,7 @@ Task<CheckOutcome> EraseVerdict::confirm_content() {
 }
 
 Task<CheckOutcome> EraseVerdict::confirm_holders(EraseEvidence& evidence) {
+  probed_link_.reset();
   prober_.start_second_round(options_.settle_duration);
   const Result<TreeProbe> probe = co_await probe_upload();
   if (!probe) co_return co_await renew_verdict(std::unexpected(probe.error()));
@@ -377,7 +394,9 @@ Task<CheckOutcome> EraseVerdict::confirm_unchanged() {
 }
 
 Task<CheckOutcome> EraseVerdict::renew_verdict(CheckOutcome outcome) {
-  if (!outcome.has_passed()) co_await publish_verdict(false);
+  if (outcome.has_passed()) co_return outcome;
+  co_await record_failed_verification(job_);
+  co_await publish_verdict(false);
   co_return outcome;
 }
 

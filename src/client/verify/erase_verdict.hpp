@@ -4,10 +4,14 @@
 #include "client/archive/tree_update.hpp"
 #include "client/catalog/catalog.hpp"
 #include "client/mhl/tree_records.hpp"
+#include "client/verify/listed_files.hpp"
 #include "client/verify/tree_probe.hpp"
 
 // Whether a source may be erased because an upload has all of it.
 namespace larkspur {
+
+// Another upload may just have written the directories of a project's present link.
+inline constexpr Duration kMinListingSettleDuration = 10s;
 
 // Omits the home, which the command itself changes.
 Task<Result<SourceSnapshot>> scan_source_tree(
@@ -40,6 +44,14 @@ CheckOutcome summarize_comparison(const Result<CheckFindings>& findings,
 // Returns the stable hash of a path below the location of an update.
 uint64_t hash_stored_path(const std::string& path);
 
+// Returns once the catalog has been read again, and the recovery key leads to `link`, whatever
+// record is lost or returns.
+Task<Result<>> confirm_catalog_entry(Job& job, Catalog& catalog, Link link);
+// Probes those chunks of `files` that `prober` has not seen, after it has probed the entry that was
+// sought. These are the directories that lead to the files now, and the files that were rewritten.
+Task<CheckOutcome> probe_listing(Job& job, ChunkProber& prober, const ListedFiles& files,
+                                 Duration settle_duration);
+
 // What the checks of a source have found. A member is absent unless its check has ended.
 struct EraseEvidence {
   std::optional<CheckFindings> findings;
@@ -47,6 +59,7 @@ struct EraseEvidence {
   std::optional<TreeProbe> probe;              // Of its files, only the damaged ones.
   // Of an update, unless it has too many: hash_stored_path of its files and their directories.
   std::set<uint64_t> path_hashes;
+  std::string listed_path;  // See ListedFiles::path.
 };
 
 // The verdict on one source. Each step records it in the catalog. The arguments must outlive it.
@@ -59,6 +72,8 @@ class EraseVerdict {
     Duration settle_duration{};
     // Prepares for confirm_holders, and requires confirm_content.
     bool is_reported_later = false;
+    // Prepares for later checks without the source.
+    bool stores_challenges = false;
     // Runs once the whole source is compared, and returns the location that the verdict is about.
     std::function<Task<LinkPath>(CheckResult comparison)> on_compared{};
     // Present if the location is the result of an update. Its other entries are then ignored.
@@ -82,9 +97,6 @@ class EraseVerdict {
   Task<CheckOutcome> confirm_holders(EraseEvidence& evidence);
   Task<CheckOutcome> confirm_catalog();
   Task<CheckOutcome> confirm_unchanged();
-  AddressPrefixes list_missing_chunks() const {
-    return prober_.get_recorder().list_missing_chunks();
-  }
 
  private:
   Task<CheckOutcome> check_upload(EraseEvidence& evidence);
@@ -93,12 +105,11 @@ class EraseVerdict {
   Task<CheckOutcome> check_content();
   Task<Result<>> reread_source();
   void record_read(UnixTime start_unix_time);
-  Task<Result<>> check_listed();
-  Task<Result<>> supersede_lost_records();
+  Task<CheckOutcome> check_listed();
   Task<CheckOutcome> check_present_state();
   Task<> publish_verdict(bool is_safe);
   Task<CheckOutcome> run_checks(EraseEvidence& evidence);
-  // Withdraws the recorded verdict unless `outcome` has passed.
+  // Records the failure unless `outcome` has passed.
   Task<CheckOutcome> renew_verdict(CheckOutcome outcome);
 
   Job& job_;
@@ -109,9 +120,12 @@ class EraseVerdict {
   ChunkProber prober_;
   bool is_partial_ = false;  // The location has further files, which are not checked.
   bool is_probe_complete_ = false;
-  int64_t observed_revision_ = 0;           // See prepare_verification.
-  std::vector<std::string> updated_files_;  // The stored paths of an update's source files.
-  uint64_t content_hash_ = 0;               // The sum of hash_file over the compared files.
+  std::optional<PathSelection> selection_;  // The stored paths of an update's source.
+  std::vector<std::string> updated_files_;  // The files among them.
+  std::optional<std::vector<std::string>> damaged_paths_;  // Present if a chunk is missing.
+  std::optional<Link> probed_link_;  // The present link as of the last probe_listing.
+  std::string listed_path_;
+  uint64_t content_hash_ = 0;  // The sum of hash_file over the compared files.
   // From then on, the last read of the whole card is older than its own duration.
   UnixTime reread_unix_time_;
 };

@@ -55,10 +55,9 @@ std::vector<ChunkAddress> select_sample(Job& job, const auto& addresses,
 }  // namespace
 
 Task<Result<std::set<ChunkAddress>>> find_missing_chunks(Job& job, std::set<ChunkAddress> addresses,
-                                                         std::optional<uint64_t> sample_size,
-                                                         Job* recording_job) {
+                                                         std::optional<uint64_t> sample_size) {
   if (addresses.empty()) co_return addresses;
-  ChunkProber prober(job, {}, {}, recording_job);
+  ChunkProber prober(job);
   prober.set_collects_inconclusive(true);
   for (const ChunkAddress& address : select_sample(job, addresses, sample_size))
     co_await prober.start_probe(address, {});
@@ -86,12 +85,21 @@ Result<> TreeProbe::check_complete() const {
       chunks.missing_count, format_count(chunks.checked_count, "chunk"));
 }
 
+Result<> TreeProbe::check_replicated(size_t group_size) const {
+  RETURN_IF_ERROR(check_complete());
+  if (chunks.under_replicated_count == 0) return {};
+  return make_error(ErrorCode::kUnderReplicated,
+                    "fewer than {} holders proved possession of {}; verify again later", group_size,
+                    format_count(chunks.under_replicated_count, "chunk"));
+}
+
 Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath location,
                                    TreeProbeOptions options) {
   TreeProbe probe{.has_parity = location.link.record.mirror.has_value()};
   bool has_dropped_files = false;
   const auto add_file = [&](const TreeEntry& item, const std::vector<Slice>& pieces) -> Task<> {
     probe.has_parity &= std::ranges::count(pieces, nullptr, &Slice::stripe) == 0;
+    probe.is_single_file = item.path.empty();
     if (!has_dropped_files) probe.files.add_file(item, pieces);
     if (probe.files.get_count() > options.max_file_count) {
       has_dropped_files = true;
@@ -118,6 +126,8 @@ Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath locat
     job.get_progress().add_completed(prober.get_summary().chunk_count);
     prober.enable_progress();
   }
+  if (options.uses_stored_challenges)
+    CO_RETURN_IF_ERROR(co_await prober.start_stored_probes(sample));
   for (const ChunkAddress& address : sample) co_await prober.start_probe(address, {});
   Result<ProbeSummary> summary = co_await prober.wait_for_summary();
   probe.files.copy_results(prober);
@@ -131,8 +141,7 @@ Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath locat
   if (options.probes_siblings) {
     CO_ASSIGN_OR_RETURN(
         probe.missing_siblings,
-        co_await find_missing_chunks(job, std::move(list.sibling_addresses), options.sample_size,
-                                     &prober.get_recorder().get_job()));
+        co_await find_missing_chunks(job, std::move(list.sibling_addresses), options.sample_size));
     probe.chunks.under_replicated_count += probe.missing_siblings.size();
   }
   if (!has_dropped_files || !probe.chunks.is_damaged()) co_return probe;

@@ -16,9 +16,12 @@ struct TreeProbe {
   // Of ChunkList::sibling_addresses. No file needs them, so `chunks` counts them only as
   // under-replicated.
   std::set<ChunkAddress> missing_siblings{};
+  bool is_single_file = false;
 
   // Fails if a chunk is missing, also a sibling.
   Result<> check_complete() const;
+  // Also fails if a chunk has fewer than `group_size` proofs.
+  Result<> check_replicated(size_t group_size) const;
 };
 
 struct TreeProbeOptions {
@@ -29,13 +32,12 @@ struct TreeProbeOptions {
   // TreeProbe::files of a tree with more files is empty, unless that tree is damaged.
   size_t max_file_count = SIZE_MAX;
   bool probes_siblings = false;
+  bool uses_stored_challenges = false;
 };
 
-// Returns those of `addresses`, or of a uniform sample, of which no node proves possession. For
-// `recording_job`, see ChunkProber.
+// Returns those of `addresses`, or of a uniform sample, of which no node proves possession.
 Task<Result<std::set<ChunkAddress>>> find_missing_chunks(Job& job, std::set<ChunkAddress> addresses,
-                                                         std::optional<uint64_t> sample_size,
-                                                         Job* recording_job = nullptr);
+                                                         std::optional<uint64_t> sample_size);
 
 // Probes those chunks of `location` that `prober` has not seen yet.
 Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath location,

@@ -10,7 +10,7 @@ from checker.grace import CATCH_UP, STATUS, Graces
 from checker.ground_truth import MIN_HUNG_DISK_DELAY_MS, Node
 from checker.groups import compute_group
 from checker.placement import get_prefix, select_distinct_domains
-from checker.record import describe_command, get_end_s
+from checker.record import describe_command, get_end_s, get_error_code
 from checker.run import Run
 from testbed.plan import ID_PREFIX_LENGTH
 
@@ -213,7 +213,7 @@ def check_lookups(run: Run, check_result: CheckResult) -> None:
     """Of the lookups for groups that have been stable for 60 s, 99.9% return exactly that group."""
     mismatches = []
     for command in run.record.list_commands("verify"):
-        if command["exit_status"] != 0:
+        if command["exit_status"] != 0 and get_error_code(command) != "under_replicated":
             check_result.require(False, describe_command(command))
             continue
         times_s = (command["started"] - EVICTION_S, get_end_s(command))

@@ -22,7 +22,7 @@ from checker.grace import (
 )
 from checker.ground_truth import Node
 from checker.groups import CommonView
-from checker.record import Json, describe_command
+from checker.record import Json, describe_command, get_error_code
 from checker.run import Run
 
 
@@ -106,7 +106,7 @@ def check_deletions(run: Run, check_result: CheckResult) -> None:
 def check_verified_holders(run: Run, check_result: CheckResult) -> None:
     """Each holder that `verify` names has the intact chunk, and its counts follow from them."""
     for command in run.record.list_commands("verify"):
-        if command["exit_status"] != 0:
+        if command["exit_status"] != 0 and get_error_code(command) != "under_replicated":
             continue
         chunks = command["stdout"]["chunks"]
         incomplete_count = sum(

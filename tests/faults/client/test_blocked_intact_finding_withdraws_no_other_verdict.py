@@ -8,7 +8,12 @@ import shutil
 
 import pytest
 
-from harness.cards import save_card, start_devnet, write_camera_card
+from harness.cards import (
+    run_both_checks,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.devnet import Client
 from harness.fault_test import (
     IS_CONTROL,
@@ -18,7 +23,7 @@ from harness.fault_test import (
     require_condition,
 )
 from harness.formats import corrupt_all_copies, list_root_addresses
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
@@ -41,10 +46,7 @@ def test_blocked_intact_finding_withdraws_no_other_verdict(stack, directory):
     require_condition(result == "damaged", "verify has found the damage")
 
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
-    for _ in range(2):
-        review = api.call_method("review-jobs")
     log_message("ls:", [entry["verdict"] for entry in client.run_command("ls")["entries"]])
     log_message("verify:", describe_outcome(client.try_command("verify", "Intact")))
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
-    assert_no_bug(not is_safe, f"safe_to_erase={is_safe}; review: {review}")
+    is_safe = all(run_both_checks(client, job_id))
+    assert_no_bug(not is_safe, f"safe_to_erase={is_safe}")

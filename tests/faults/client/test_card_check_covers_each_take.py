@@ -1,4 +1,4 @@
-"""The page's "Is this the card in the reader?" confirms no card that has an unsaved take.
+"""`queue check` confirms no card that has an unsaved take.
 
 After the verdict, a recorder without a clock replaces the second of 100 takes by one of the same
 length. In the control, it replaces the first.
@@ -6,11 +6,11 @@ length. In the control, it replaces the first.
 
 import os
 
-from harness.cards import fetch_contents, start_devnet
+from harness.cards import check_job, fetch_contents, start_devnet
 from harness.drive_image import mount_image
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import write_random_file
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 RECORDER_TIME = (10**9, 10**9)
 
@@ -28,15 +28,13 @@ def test_card_check_covers_each_take(stack, directory):
         record_take(card, index)
     card.remount()
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     job_id = add_job(client, card.mount_point, "--name", "CARD", "--verify")
     require_condition(wait_for_state(client, job_id, "saved")["safe_to_erase"], "it is verified")
     take = record_take(card, 0 if IS_CONTROL else 1)
     card.remount()
-    status, answer = api.call_method("check-card", job_id=job_id)
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
+    is_safe = check_job(client, job_id)
     is_saved = take.read_bytes() in fetch_contents(client, "CARD", directory / "output")
     assert_no_bug(
-        status == 200 and is_safe and not is_saved,
-        f"check-card: {status} {answer}; safe_to_erase={is_safe}; the take is saved: {is_saved}",
+        is_safe and not is_saved,
+        f"safe_to_erase={is_safe}; the take is saved: {is_saved}",
     )

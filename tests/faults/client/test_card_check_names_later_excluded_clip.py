@@ -1,10 +1,10 @@
-"""The card check does not say "no new files" of a card that has gained a clip which is not saved.
+"""The card check does not pass for a card that has gained a clip which is not saved.
 
 The job's exclusion matched nothing when the card was saved, and matches the later clip. In the
 control, the later clip has another extension.
 """
 
-from harness.cards import start_devnet, write_camera_card
+from harness.cards import check_job, start_devnet, write_camera_card
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.upload_queue import DaemonApi, add_job, run_client_daemon, wait_for_state
 
@@ -18,10 +18,10 @@ def test_card_check_names_later_excluded_clip(stack, directory):
     wait_for_state(client, job_id, "saved")
     write_camera_card(card, "b.mov" if IS_CONTROL else "b.mp4")
 
-    status, _ = api.call_method("check-card", job_id=job_id)
+    is_safe = check_job(client, job_id)
     (job,) = api.call_method("get-state")[1]["jobs"]
     facts = {key: job[key] for key in ("safe_to_erase", "has_exclusions", "skipped_count")}
     assert_no_bug(
-        status == 200 and job["safe_to_erase"] and not job["has_exclusions"],
-        f"check-card: {status}; the page's job has {facts}",
+        is_safe and not job["has_exclusions"],
+        f"the page's job has {facts}",
     )

@@ -5,18 +5,22 @@ The new job goes into another project. In the control, it goes into the same.
 
 import pytest
 
-from harness.cards import save_card, start_devnet, write_camera_card
+from harness.cards import (
+    run_both_checks,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB
 from harness.formats import corrupt_all_copies
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
 def test_card_saved_again_elsewhere_is_safe(stack, directory):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     card = write_camera_card(directory / "A", "a.mov", 4 * MIB)
     corrupt_all_copies(directory, save_card(client, card, "Film")[1])
     result = client.try_command("verify", "Film").output["result"]
@@ -26,6 +30,5 @@ def test_card_saved_again_elsewhere_is_safe(stack, directory):
     verification = client.run_command("verify", f"{project}/A", "--source", card)
     require_condition(verification["safe_to_erase"], "the card is verified")
 
-    status, _ = api.call_method("check-card", job_id=job_id)
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
-    assert_no_bug(not is_safe, f"check-card: {status}; the new job has safe_to_erase={is_safe}")
+    is_safe = all(run_both_checks(client, job_id))
+    assert_no_bug(not is_safe, f"the new job has safe_to_erase={is_safe}")

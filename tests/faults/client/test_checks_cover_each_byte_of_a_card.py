@@ -8,11 +8,11 @@ import os
 import signal
 import subprocess
 
-from harness.cards import invert_byte, start_devnet
+from harness.cards import check_job, invert_byte, start_devnet
 from harness.drive_image import mount_image
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
-from harness.upload_queue import DaemonApi, add_job, run_client_daemon, wait_for_state
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 TAKE_SIZE = 6 * MIB
 
@@ -37,13 +37,12 @@ def test_card_check_covers_each_byte(stack, directory):
     client = start_devnet(stack, directory).client
     card, take = record_take(stack, directory)
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     job_id = add_job(client, card.mount_point, "--verify")
     wait_for_state(client, job_id, "saved")
-    require_condition(api.call_method("check-card", job_id=job_id)[0] == 200, "the card passes")
+    require_condition(check_job(client, job_id), "the card passes")
     edit_take(card, take)
-    status, answer = api.call_method("check-card", job_id=job_id)
-    assert_no_bug((status == 200) != IS_CONTROL, f"check-card: {status} {answer}")
+    is_safe = check_job(client, job_id)
+    assert_no_bug(is_safe != IS_CONTROL, f"safe_to_erase={is_safe}")
 
 
 def test_verdict_of_copied_card_covers_each_byte(stack, directory):

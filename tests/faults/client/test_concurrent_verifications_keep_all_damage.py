@@ -1,4 +1,4 @@
-"""Two computers that find damage in different cards of a project withdraw both verdicts.
+"""Two computers that find damage in different cards of a project leave neither safe to erase.
 
 Their `verify --source` runs overlap. In the control, the second starts after the first has ended.
 """
@@ -8,19 +8,23 @@ import shutil
 
 import pytest
 
-from harness.cards import save_card, start_devnet, write_camera_card
+from harness.cards import (
+    is_called_safe,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB
 from harness.formats import corrupt_all_copies
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
 def test_concurrent_verifications_keep_all_damage(stack, directory):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     cards = [write_camera_card(directory / name, "a.mov", 4 * MIB) for name in "AB"]
     saved = [save_card(client, card, "Film") for card in cards]
     other = Client(directory / "other")
@@ -35,6 +39,5 @@ def test_concurrent_verifications_keep_all_damage(stack, directory):
     outputs = [json.loads(process.communicate()[0]) for process in processes]
     require_condition(all(output["missing_count"] for output in outputs), f"damage: {outputs}")
 
-    statuses = [api.call_method("check-card", job_id=job_id)[0] for job_id, _ in saved]
-    verdicts = [job["safe_to_erase"] for job in list_jobs(client).values()]
-    assert_no_bug(any(verdicts), f"check-card: {statuses}; safe_to_erase: {verdicts}")
+    verdicts = [is_called_safe(client, job_id) for job_id, _ in saved]
+    assert_no_bug(any(verdicts), f"safe_to_erase: {verdicts}")

@@ -8,7 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from harness.cards import start_devnet, write_camera_card
+from harness.cards import (
+    start_devnet,
+    write_camera_card,
+)
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB
 from harness.programs import wait_until
@@ -29,7 +32,7 @@ def run_jobs(client, drives):
         120,
         "all jobs are saved",
     )
-    require_condition(api.call_method("check-card", job_id=job["job_id"])[0] == 200, "it passes")
+    require_condition(api.check_job(job["job_id"])["safe_to_erase"], "the check passes")
 
 
 @pytest.mark.slow

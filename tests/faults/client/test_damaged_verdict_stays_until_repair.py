@@ -47,7 +47,7 @@ def test_damaged_verdict_stays_until_repair(stack, directory):
             "a sample omits the lost chunks",
         )
     verdicts["sample"] = get_verdict(client)
-    has_bug = bool({"safe_to_erase", "intact"} & set(verdicts.values()))
+    has_bug = bool({"verified", "intact"} & set(verdicts.values()))
     assert_no_bug(
         has_bug, f"2 chunks of A001 are lost; the verdict of `ls` after each trigger: {verdicts}"
     )

@@ -25,5 +25,5 @@ def test_earlier_link_verdict_excludes_later_additions(stack, directory):
         client.run_command(*first_put)
     (entry,) = client.run_command("ls")["entries"]
     verdict = entry["verdict"] or {}
-    covers_project = verdict.get("result") == "safe_to_erase" and verdict["path"] == ""
+    covers_project = verdict.get("result") == "verified" and verdict["path"] == ""
     assert_no_bug(covers_project, f"B001 differs from Film/B001, and `ls` shows {verdict} for Film")

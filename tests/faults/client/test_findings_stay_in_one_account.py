@@ -1,19 +1,22 @@
-"""A finding of damage, and its repair, reach each home and account that lists the card."""
+"""A check needs no finding of another home or account: it finds the damage, and its repair."""
 
 import pytest
 
+from harness.cards import is_called_safe, run_both_checks
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
 from harness.formats import corrupt_all_copies, execute_sql
 from harness.team_network import TEAM, Production
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
-pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
+pytestmark = pytest.mark.slow
 
 
 def save_damaged_card(owner, directory):
     """Corrupts one chunk, which `repair` can rebuild."""
     card = write_random_file(directory / "A001/a.mov", 8 * MIB).parent
-    owner.run_command("put", card, "--into", "Film", "--verify", *TEAM)
+    with run_client_daemon(owner):
+        wait_for_state(owner, add_job(owner, card, "--into", "Film", "--verify", *TEAM), "saved")
     (path,) = owner.home.glob("teams/*.sqlite")
     rows = execute_sql(path, "SELECT address FROM saved_chunks WHERE size = ?", MIB)
     corrupt_all_copies(directory, [rows[0][0]])
@@ -35,6 +38,7 @@ def test_finding_of_reader_reaches_owner(stack, directory):
     member = production.add_member("member", "writer" if IS_CONTROL else "reader")
     save_damaged_card(production.owner, directory)
     verify_damage(member, "Film", *TEAM)
+    assert_no_bug(any(run_both_checks(production.owner, "1")), "the owner's checks")
     result = get_listed_result(production.owner)
     assert_no_bug(result != "damaged", f"the owner's ls shows {result}")
 
@@ -45,8 +49,10 @@ def test_repair_by_shared_link_clears_team(stack, directory):
     save_damaged_card(owner, directory)
     link = owner.run_command("share", "Film/A001", *TEAM)["link"]
     verify_damage(owner, link)
-    require_condition(get_listed_result(owner) == "damaged", "the team knows of the damage")
+    assert_no_bug(is_called_safe(owner, "1"), "the team's job")
+    require_condition(get_listed_result(owner) == "damaged", "the check has found the damage")
     owner.run_command("repair", *(("Film", *TEAM) if IS_CONTROL else (link,)))
     require_condition(owner.run_command("verify", link)["result"] == "intact", "it is repaired")
+    assert_no_bug(not all(run_both_checks(owner, "1")), "the checks after the repair")
     result = get_listed_result(owner)
     assert_no_bug(result == "damaged", f"the team's ls shows {result}")

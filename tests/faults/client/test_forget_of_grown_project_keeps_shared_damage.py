@@ -6,11 +6,16 @@ has received a later card; in the control, it has not.
 
 import pytest
 
-from harness.cards import save_card, start_devnet, write_camera_card
+from harness.cards import (
+    is_called_safe,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB
 from harness.formats import corrupt_all_copies
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
@@ -27,12 +32,10 @@ def test_forget_of_grown_project_keeps_shared_damage(stack, directory):
     require_condition(result == "damaged", "verify has found the damage")
     client.run_command("forget", "Trailer")
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
 
-    status, _ = api.call_method("check-card", job_id=job_id)
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
+    is_safe = is_called_safe(client, job_id)
     outcome = client.try_command("get", "Film/A", directory / "output", "--retry-for", "3s")
     assert_no_bug(
         is_safe and outcome.exit_status != 0,
-        f"check-card: {status}; safe_to_erase={is_safe}; get: {describe_outcome(outcome)}",
+        f"safe_to_erase={is_safe}; get: {describe_outcome(outcome)}",
     )

@@ -1,4 +1,4 @@
-"""A card stays DAMAGED in its home after another home has repaired and verified its whole project.
+"""A card passes its checks after another home has repaired and verified its whole project.
 
 Only the mirror of the project's root was lost, and the `repair` of another card has restored it.
 In the control, `repair` gets the whole project.
@@ -8,11 +8,16 @@ import shutil
 
 import pytest
 
-from harness.cards import save_card, start_devnet, write_camera_card
+from harness.cards import (
+    run_both_checks,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.formats import corrupt_all_copies, list_root_addresses
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
@@ -21,7 +26,6 @@ def test_intact_project_is_undamaged_in_other_home(stack, directory):
     other = Client(directory / "other")
     shutil.copytree(client.home, other.home, ignore=shutil.ignore_patterns("*.sqlite*"))
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     save_card(client, write_camera_card(directory / "A", "a.mov"), "Film")
     job_id, _ = save_card(client, write_camera_card(directory / "B", "b.mov"), "Film")
     link = client.run_command("ls")["entries"][0]["link"]
@@ -31,7 +35,6 @@ def test_intact_project_is_undamaged_in_other_home(stack, directory):
     other.run_command("repair", "Film" if IS_CONTROL else "Film/A")
     require_condition(other.run_command("verify", "Film")["result"] == "intact", "it is repaired")
 
-    require_condition(api.call_method("review-jobs")[0] == 200, "the verdicts are reviewed")
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
+    is_safe = all(run_both_checks(client, job_id))
     verdict = client.run_command("ls")["entries"][0]["verdict"]
     assert_no_bug(not is_safe, f"safe_to_erase={is_safe}; ls shows {verdict}")

@@ -1,15 +1,20 @@
-"""A job is not SAFE TO ERASE once the daemon has read the record of its card's removal.
+"""A job is not SAFE TO ERASE after its card's removal.
 
-The ledger answers, but no node does, so the review cannot compare the manifests. In the control,
+The ledger answers, but no node does, so a check cannot compare the manifests. In the control,
 the nodes answer.
 """
 
 import pytest
 
-from harness.cards import list_matching_paths, save_card, write_camera_card
+from harness.cards import (
+    is_called_safe,
+    list_matching_paths,
+    save_card,
+    write_camera_card,
+)
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
@@ -24,10 +29,5 @@ def test_job_follows_removal_during_node_outage(stack, directory):
         network.stop_nodes()
 
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
-    reviews = [api.call_method("review-jobs") for _ in range(2)]
-    job = list_jobs(client)[job_id]
-    assert_no_bug(
-        job["safe_to_erase"],
-        f"safe_to_erase={job['safe_to_erase']}, warnings={job['warnings']}; review: {reviews[-1]}",
-    )
+    is_safe = is_called_safe(client, job_id, "--retry-for", "3s")
+    assert_no_bug(is_safe, f"safe_to_erase={is_safe}")

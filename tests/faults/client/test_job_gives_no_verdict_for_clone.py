@@ -1,24 +1,28 @@
 """A job is not SAFE TO ERASE if it has read an edited clone of the card that was added.
 
 They differ only between the samples of one take. In the control, the card stays in the reader.
+Nothing shows that on a share, so there the job needs a check with the card in the control too.
 """
 
 import os
-import re
 import subprocess
 import time
 
 import pytest
 
-from harness.cards import describe_job, invert_byte, mount_volume, start_devnet, unmount_volume
+from harness.cards import (
+    check_job,
+    describe_job,
+    invert_byte,
+    mount_volume,
+    start_devnet,
+    unmount_volume,
+)
 from harness.drive_image import mount_image
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
 from harness.fuse_drive import mount_drive
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
-
-KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
-requires_unique_mount_id = pytest.mark.skipif(KERNEL_VERSION < (6, 8), reason="needs Linux 6.8")
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 
 def create_card(stack, directory, drive):
@@ -35,8 +39,8 @@ def create_card(stack, directory, drive):
         "exfat_copied",
         "ext4",
         "ext4_update",
-        pytest.param("share", marks=requires_unique_mount_id),
-        pytest.param("share_server", marks=pytest.mark.known_bug),
+        "share",
+        "share_server",
     ],
 )
 def test_job_gives_no_verdict_for_clone(stack, directory, drive):
@@ -64,9 +68,8 @@ def test_job_gives_no_verdict_for_clone(stack, directory, drive):
 
     stack.enter_context(run_client_daemon(client))
     job = wait_for_state(client, job_id, "saved")
-    assert_no_bug(job["safe_to_erase"] != IS_CONTROL, describe_job(job))
-    if drive == "ext4_update":
-        return
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
-    require_condition(api.call_method("check-card", job_id=job_id)[0] == 200, "the check passes")
-    assert list_jobs(client)[job_id]["safe_to_erase"]
+    is_provable = IS_CONTROL and not drive.startswith("share")
+    assert_no_bug(job["safe_to_erase"] != is_provable, describe_job(job))
+    require_condition(check_job(client, job_id), "the check with the card passes")
+    unmount_volume(reader)
+    assert_no_bug(check_job(client, job_id) != is_provable, "the check without the card")

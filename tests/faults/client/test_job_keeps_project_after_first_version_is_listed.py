@@ -7,10 +7,10 @@ In the control, the other upload has other clips, and so another link.
 
 import pytest
 
-from harness.cards import start_devnet
+from harness.cards import is_called_safe, run_both_checks, start_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import write_clips
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 
 @pytest.mark.parametrize(
@@ -19,7 +19,6 @@ from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemo
 def test_job_keeps_project_after_first_version_is_listed(stack, directory, command):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     source = write_clips(directory / "Day03", "A001.mov", "A002.mov")
     job_id = add_job(client, source, "--verify")
     require_condition(wait_for_state(client, job_id, "saved")["safe_to_erase"], "it is verified")
@@ -29,10 +28,6 @@ def test_job_keeps_project_after_first_version_is_listed(stack, directory, comma
 
     client.run_command(*command)
     client.run_command("verify", "Day03/A001.mov", "--source", source / "A001.mov")
-    api.call_method("review-jobs")
-    job = list_jobs(client)[job_id]
-    assert_no_bug(not job["safe_to_erase"], f"Day03 has the clips; the job has {job['warnings']}")
-
+    assert_no_bug(not all(run_both_checks(client, job_id)), "Day03 has the clips")
     client.run_command("rm", "Day03/A001.mov")
-    api.call_method("review-jobs")
-    assert not list_jobs(client)[job_id]["safe_to_erase"]
+    assert not is_called_safe(client, job_id)

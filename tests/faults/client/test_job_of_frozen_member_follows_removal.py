@@ -6,10 +6,10 @@ account is not frozen.
 
 import pytest
 
-from harness.cards import describe_job
-from harness.fault_test import IS_CONTROL, assert_no_bug, log_message, require_condition
+from harness.cards import run_both_checks
+from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.team_network import TEAM, Production
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.upload_queue import DaemonApi, add_job, run_client_daemon, wait_for_state
 
 
 @pytest.mark.slow
@@ -26,13 +26,8 @@ def test_job_of_frozen_member_follows_removal(stack, directory):
     if not IS_CONTROL:
         production.network.run_command("freeze", member.get_account())
     production.owner.run_command("rm", "Film/A001", *TEAM)
-    jobs = [list_jobs(member)[job_id]]
-    log_message("ls:", member.try_command("ls", *TEAM).output)
+    results = run_both_checks(member, job_id)
     with run_client_daemon(member):
         api = DaemonApi(member.run_command("ui", "--no-browser")["url"])
-        log_message("review:", api.call_method("review-jobs"))
-        jobs.append(list_jobs(member)[job_id])
-    assert_no_bug(
-        any(job["safe_to_erase"] for job in jobs),
-        "without a daemon: {}; after a review: {}".format(*map(describe_job, jobs)),
-    )
+        results.append(api.check_job(job_id)["safe_to_erase"])
+    assert_no_bug(any(results), f"the checks give {results}")

@@ -4,17 +4,12 @@ The owner removes the member and then the member's card. The member's daemon can
 catalog. In the control, the member stays in the team.
 """
 
-from contextlib import suppress
-
 import pytest
 
+from harness.cards import run_both_checks
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
-from harness.programs import wait_until
 from harness.team_network import TEAM, TEAM_NAME, Production, list_clip_paths
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
-
-# The daemon reviews the verdicts each minute.
-REVIEW_TIMEOUT_S = 75
+from harness.upload_queue import DaemonApi, add_job, run_client_daemon, wait_for_state
 
 
 @pytest.mark.slow
@@ -30,11 +25,5 @@ def test_job_of_removed_member_follows_removal(stack, directory):
     require_condition(not list_clip_paths(production.owner), "no project has the clip")
 
     api = DaemonApi(member.run_command("ui", "--no-browser")["url"])
-    review = api.call_method("review-jobs")
-    with suppress(TimeoutError):
-        wait_until(lambda: not list_jobs(member)[job_id]["safe_to_erase"], REVIEW_TIMEOUT_S, "", 1)
-    job = list_jobs(member)[job_id]
-    assert_no_bug(
-        job["safe_to_erase"],
-        f"safe_to_erase={job['safe_to_erase']}, warnings={job['warnings']}; review: {review}",
-    )
+    results = [api.check_job(job_id)["safe_to_erase"], *run_both_checks(member, job_id)]
+    assert_no_bug(any(results), f"the checks give {results}")

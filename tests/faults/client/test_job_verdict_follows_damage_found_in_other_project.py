@@ -6,11 +6,16 @@ second. In the control, it checks it in both.
 
 import pytest
 
-from harness.cards import fetch_contents, start_devnet, write_camera_card
+from harness.cards import (
+    fetch_contents,
+    is_called_safe,
+    start_devnet,
+    write_camera_card,
+)
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB
 from harness.formats import corrupt_all_copies, list_full_chunks
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 
 @pytest.mark.slow
@@ -18,7 +23,6 @@ def test_job_verdict_follows_damage_found_in_other_project(stack, directory):
     client = start_devnet(stack, directory).client
     card = write_camera_card(directory / "A001", "a.mov", 8 * MIB)
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     jobs = [
         wait_for_state(client, add_job(client, card, "--into", project, "--verify"), "saved")
         for project in ("Film", "Trailer")
@@ -28,11 +32,10 @@ def test_job_verdict_follows_damage_found_in_other_project(stack, directory):
         outcome = client.try_command("verify", f"{project}/A001", "--source", card)
         require_condition(outcome.exit_status != 0, "verify has found the damage")
 
-    statuses = [api.call_method("check-card", job_id=job["job_id"])[0] for job in jobs]
-    verdicts = [job["safe_to_erase"] for job in list_jobs(client).values()]
+    verdicts = [is_called_safe(client, job["job_id"]) for job in jobs]
     contents = fetch_contents(client, "Film", directory / "output")
     is_saved = next(card.rglob("a.mov")).read_bytes() in contents
     assert_no_bug(
         any(verdicts) and not is_saved,
-        f"check-card: {statuses}; safe_to_erase: {verdicts}; get works: {is_saved}",
+        f"safe_to_erase: {verdicts}; get works: {is_saved}",
     )

@@ -9,12 +9,16 @@ import unicodedata
 
 import pytest
 
-from harness.cards import fetch_contents, write_camera_card
+from harness.cards import (
+    fetch_contents,
+    is_called_safe,
+    write_camera_card,
+)
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB
 from harness.formats import corrupt_all_copies, list_full_chunks
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 
 @pytest.mark.parametrize("trigger", ["moved", "decomposed"])
@@ -25,7 +29,6 @@ def test_job_verdict_follows_damage_under_other_path(stack, directory, trigger):
     name = "A001" if trigger == "moved" else unicodedata.normalize(form, "Café")
     card = write_camera_card(directory / name, "a.mov", 8 * MIB)
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     job_id = add_job(client, card, "--into", "Film/Dya03", "--verify")
     job = wait_for_state(client, job_id, "saved")
     require_condition(job["safe_to_erase"], "the job is verified")
@@ -37,12 +40,11 @@ def test_job_verdict_follows_damage_under_other_path(stack, directory, trigger):
     verdicts = [entry["verdict"] for entry in client.run_command("ls")["entries"]]
     require_condition(verdicts[0]["result"] == "damaged", "verify has recorded the damage")
 
-    status, _ = api.call_method("check-card", job_id=job_id)
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
+    is_safe = is_called_safe(client, job_id)
     contents = fetch_contents(client, "Film", directory / "output")
     is_saved = next(card.rglob("a.mov")).read_bytes() in contents
     assert_no_bug(
         is_safe and not is_saved,
-        f"verify: {describe_outcome(outcome)}; ls has {verdicts}; check-card: {status}; "
+        f"verify: {describe_outcome(outcome)}; ls has {verdicts}; "
         f"safe_to_erase={is_safe}; get works: {is_saved}",
     )

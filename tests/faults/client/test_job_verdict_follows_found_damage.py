@@ -3,16 +3,12 @@
 The card is still in the reader, and is the only copy. In the control, no chunk is damaged.
 """
 
-import time
-
-from harness.cards import fetch_contents, write_camera_card
+from harness.cards import fetch_contents, is_called_safe, write_camera_card
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB
 from harness.formats import corrupt_all_copies, list_full_chunks
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
-
-REVIEW_DELAY_S = 5
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 
 def test_job_verdict_follows_found_damage(stack, directory):
@@ -20,7 +16,6 @@ def test_job_verdict_follows_found_damage(stack, directory):
     client = network.create_client("client", BALANCE)
     card = write_camera_card(directory / "A001", "a.mov", 8 * MIB)
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     job_id = add_job(client, card, "--verify")
     require_condition(wait_for_state(client, job_id, "saved")["safe_to_erase"], "it is verified")
     if not IS_CONTROL:
@@ -28,12 +23,10 @@ def test_job_verdict_follows_found_damage(stack, directory):
     client.try_command("verify", "A001", "--retry-for", "5s")
     verdicts = [entry["verdict"] for entry in client.run_command("ls")["entries"]]
     require_condition(IS_CONTROL or "damaged" in str(verdicts), f"ls shows damage: {verdicts}")
-    time.sleep(REVIEW_DELAY_S)
-    status, _ = api.call_method("check-card", job_id=job_id)
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
+    is_safe = is_called_safe(client, job_id)
     contents = fetch_contents(client, "A001", directory / "output")
     is_saved = next(card.rglob("a.mov")).read_bytes() in contents
     assert_no_bug(
         is_safe and not is_saved,
-        f"ls has {verdicts}; check-card: {status}; safe_to_erase={is_safe}; get works: {is_saved}",
+        f"ls has {verdicts}; safe_to_erase={is_safe}; get works: {is_saved}",
     )

@@ -1,4 +1,4 @@
-"""A job stays SAFE TO ERASE although `verify` has found that its project's name no longer leads to
+"""A job is not SAFE TO ERASE once `verify` has found that its project's name no longer leads to
 its clip.
 
 An update or a `mv` has rewritten the card's directory, another card has followed, and both copies
@@ -7,10 +7,15 @@ of the rewritten manifest chunk are lost. In the control, no card follows.
 
 import pytest
 
-from harness.cards import save_card, start_devnet, write_camera_card
+from harness.cards import (
+    is_called_safe,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.formats import corrupt_all_copies, list_root_addresses
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
@@ -18,7 +23,6 @@ from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
 def test_job_verdict_follows_present_manifest(stack, directory, change):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     card = write_camera_card(directory / "A", "a.mov")
     job_id, _ = save_card(client, card, "Film")
     if change == "update":
@@ -33,11 +37,10 @@ def test_job_verdict_follows_present_manifest(stack, directory, change):
     result = client.try_command("verify", "Film/A").output["result"]
     require_condition(result == "damaged", "verify has found the damage")
 
-    status, _ = api.call_method("review-jobs")
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
+    is_safe = is_called_safe(client, job_id)
     outcome = client.try_command("get", "Film/A", directory / "output", "--retry-for", "3s")
     clips = [path.name for path in (directory / "output").rglob("*.mov")]
     assert_no_bug(
         is_safe,
-        f"review: {status}; safe_to_erase={is_safe}; get: {describe_outcome(outcome)}, {clips}",
+        f"safe_to_erase={is_safe}; get: {describe_outcome(outcome)}, {clips}",
     )

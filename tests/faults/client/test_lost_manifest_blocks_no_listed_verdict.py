@@ -1,5 +1,4 @@
-"""After `verify` has found a lost manifest, each `ls` takes 5 s and resolves no other verdict: an
-intact upload is `not_checked`, and one with a known damaged clip is not `damaged`.
+"""After `verify` has found a lost manifest, `ls` shows the last result of each other upload.
 
 In the control, the upload "Old" loses a chunk of data instead of its manifest.
 """
@@ -52,6 +51,7 @@ def test_lost_manifest_blocks_no_listed_verdict(stack, directory, home):
     for _ in range(5):
         verdicts = list_verdicts(client if home == "finder" else other)
     assert_no_bug(
-        (verdicts["Intact"], verdicts["Trailer"]) != ("safe_to_erase", "damaged"),
+        [verdicts[name] for name in ("Intact", "Film", "Trailer")]
+        != ["verified", "damaged", "verified"],
         f"the fifth ls shows {verdicts}",
     )

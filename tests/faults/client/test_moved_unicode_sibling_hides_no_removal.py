@@ -4,10 +4,16 @@ The project has "Día1" in both Unicode forms, as from a keyboard and from a dri
 In the control, the names are not equivalent.
 """
 
-from harness.cards import list_matching_paths, save_card, start_devnet, write_camera_card
+from harness.cards import (
+    is_called_safe,
+    list_matching_paths,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import write_clips
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import list_jobs, run_client_daemon
 
 COMPOSED_NAME = "D\u00eda1"
 OTHER_NAME = "Dia1" if IS_CONTROL else "Di\u0301a1"
@@ -23,12 +29,11 @@ def test_moved_unicode_sibling_hides_no_removal(stack, directory):
     client.run_command("rm", f"Film/{COMPOSED_NAME}")
     require_condition(not list_matching_paths(client, "*.mov"), "no project has the clip")
 
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
-    status, _ = api.call_method("check-card", job_id=job_id)
+    is_safe = is_called_safe(client, job_id)
     job = list_jobs(client)[job_id]
     verdict = client.try_command("verify", f"{job['link']}/{job['path']}", "--source", card).output
     assert_no_bug(
-        job["safe_to_erase"] or verdict.get("safe_to_erase"),
-        f"the job has safe_to_erase={job['safe_to_erase']}; check-card: {status};"
+        is_safe or verdict.get("safe_to_erase"),
+        f"the job has safe_to_erase={is_safe};"
         f" verify --source has safe_to_erase={verdict.get('safe_to_erase')}",
     )

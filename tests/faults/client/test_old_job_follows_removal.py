@@ -1,22 +1,23 @@
 """`queue list --all` shows no SAFE TO ERASE for a removed card, however many jobs have ended since.
 
-The daemon reviews only the latest 100 ended jobs, which a watch adds in a day. Here the later jobs
+`queue list` shows only the latest 100 ended jobs, which a watch adds in a day. Here the later jobs
 are cancelled ones. In the control, there are 90 of them.
 """
 
-from contextlib import suppress
-
 import pytest
 
-from harness.cards import list_matching_paths, save_card, start_devnet, write_camera_card
+from harness.cards import (
+    is_called_safe,
+    list_matching_paths,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import write_random_file
-from harness.programs import wait_until
 from harness.upload_queue import add_job, run_client_daemon
 
 LATER_JOB_COUNT = 90 if IS_CONTROL else 100
-# The daemon reviews the verdicts at its start, and then each minute.
-REVIEW_TIMEOUT_S = 75
 
 
 @pytest.mark.slow
@@ -37,6 +38,4 @@ def test_old_job_follows_removal(stack, directory):
     require_condition(not list_matching_paths(client, "*.mov"), "no project has the clip")
 
     stack.enter_context(run_client_daemon(client))
-    with suppress(TimeoutError):
-        wait_until(lambda: not is_safe_to_erase(), REVIEW_TIMEOUT_S, "", 1)
-    assert_no_bug(is_safe_to_erase(), f"safe_to_erase={is_safe_to_erase()}")
+    assert_no_bug(is_called_safe(client, job_id), f"safe_to_erase={is_safe_to_erase()}")

@@ -1,21 +1,19 @@
-"""The verdict of a job older than the latest 100 returns after its member's freeze has ended.
+"""The check of a job older than the latest 100 passes after its member's freeze has ended.
 
-`queue list` stores the withdrawal for all jobs, but reviews cover only the latest 100. In the
-control, the account is not frozen.
+A check has failed during the freeze. In the control, the account is not frozen.
 """
 
 import pytest
 
-from harness.cards import describe_job
+from harness.cards import check_job, run_both_checks
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.team_network import TEAM, Production
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.upload_queue import add_job, list_jobs, run_client_daemon, wait_for_state
 
 LISTED_JOB_COUNT = 100
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_old_verdict_returns_after_unfreeze(stack, directory):
     production = Production(stack, directory, 5)
     member = production.add_member("member", "writer")
@@ -40,10 +38,7 @@ def test_old_verdict_returns_after_unfreeze(stack, directory):
 
     if not IS_CONTROL:
         production.network.run_command("freeze", member.get_account())
-        list_jobs(member)
+        require_condition(not check_job(member, old_job_id), "the ledger refuses the check")
         production.network.run_command("unfreeze", member.get_account())
-    with run_client_daemon(member):
-        DaemonApi(member.run_command("ui", "--no-browser")["url"]).call_method("review-jobs")
-        jobs = {job["job_id"]: job for job in member.run_command("queue", "list", "--all")["jobs"]}
-    require_condition(jobs[new_job_id]["safe_to_erase"], "the recent job is safe to erase")
-    assert_no_bug(not jobs[old_job_id]["safe_to_erase"], describe_job(jobs[old_job_id]))
+    require_condition(check_job(member, new_job_id), "the recent job is safe to erase")
+    assert_no_bug(not all(run_both_checks(member, old_job_id)), "the checks of the old job")

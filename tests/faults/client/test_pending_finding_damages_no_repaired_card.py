@@ -1,4 +1,4 @@
-"""A repaired card stays SAFE TO ERASE when another home runs `ls` with an older pending finding.
+"""A repaired card stays SAFE TO ERASE when another home runs `ls` after an older finding.
 
 That home found the damage while the account was frozen, so its record failed.
 The control has no freeze.
@@ -6,12 +6,12 @@ The control has no freeze.
 
 import pytest
 
-from harness.cards import save_card, write_camera_card
+from harness.cards import run_both_checks, save_card, write_camera_card
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message, require_condition
 from harness.formats import corrupt_all_copies
 from harness.programs import wait_until
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
@@ -20,7 +20,6 @@ def test_pending_finding_damages_no_repaired_card(stack, directory):
     client = network.create_client("client", BALANCE)
     other, _ = network.recover_client("other", network.copy_recovery_kit(client))
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     job_id, chunks = save_card(client, write_camera_card(directory / "A", "a.mov"), "Film")
     link = other.run_command("ls")["entries"][0]["link"]
     account = client.get_account()
@@ -34,11 +33,9 @@ def test_pending_finding_damages_no_repaired_card(stack, directory):
         network.run_command("unfreeze", account)
     wait_until(lambda: client.try_command("repair", "Film").exit_status == 0, 60, "it is repaired")
     require_condition(client.run_command("verify", "Film")["result"] == "intact", "it is intact")
-    require_condition(api.call_method("review-jobs")[0] == 200, "the verdicts are reviewed")
-    require_condition(list_jobs(client)[job_id]["safe_to_erase"], "the repaired card is safe")
+    require_condition(all(run_both_checks(client, job_id)), "the repaired card is safe")
 
     log_message("ls:", other.run_command("ls")["entries"][0]["verdict"])
-    require_condition(api.call_method("review-jobs")[0] == 200, "the verdicts are reviewed")
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
+    is_safe = all(run_both_checks(client, job_id))
     verdict = client.run_command("ls")["entries"][0]["verdict"]
     assert_no_bug(not is_safe, f"safe_to_erase={is_safe}; ls shows {verdict}")

@@ -1,5 +1,5 @@
-"""`queue list` shows no card as SAFE TO ERASE after its removal, or after damage that release 0.4.0
-(in RELEASE_0_4_BIN) has found, while no daemon has reviewed its job.
+"""No check passes after a card's removal, or after damage that release 0.4.0 (in RELEASE_0_4_BIN)
+has found, while no daemon runs. A removal in its own home also ends SAFE TO ERASE in `queue list`.
 
 In the controls, the card is only moved, and no chunk is damaged.
 """
@@ -8,7 +8,14 @@ import shutil
 
 import pytest
 
-from harness.cards import EarlierClient, describe_job, save_card, start_devnet, write_camera_card
+from harness.cards import (
+    EarlierClient,
+    describe_job,
+    run_both_checks,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB
@@ -43,10 +50,14 @@ def test_queue_list_follows_removal_without_daemon(stack, directory, variant):
     if variant == "offline":
         stack.close()
 
-    jobs = list_jobs(client)
-    edited, untouched = (jobs[job_id] for job_id in job_ids)
-    assert_no_bug(edited["safe_to_erase"] != IS_CONTROL, describe_job(edited))
-    assert untouched["safe_to_erase"], describe_job(untouched)
+    if variant != "other_home":
+        edited = list_jobs(client)[job_ids[0]]
+        assert_no_bug(edited["safe_to_erase"] != IS_CONTROL, describe_job(edited))
+    is_online = variant != "offline"
+    for job_id, is_expected in zip(job_ids, (IS_CONTROL and is_online, is_online), strict=True):
+        results = run_both_checks(client, job_id, "--retry-for", "3s")
+        assert_no_bug(results != [is_expected] * 2, f"the checks of job {job_id} give {results}")
+        assert list_jobs(client)[job_id]["verified_unix_time_s"]
 
 
 @pytest.mark.slow
@@ -59,5 +70,5 @@ def test_queue_list_follows_damage_of_release_0_4(stack, directory):
     result = other.try_command("verify", "Film").output["result"]
     require_condition(IS_CONTROL or result == "damaged", "verify has found the damage")
 
-    job = list_jobs(client)[job_id]
-    assert_no_bug(job["safe_to_erase"] != IS_CONTROL, describe_job(job))
+    results = run_both_checks(client, job_id)
+    assert_no_bug(results != [IS_CONTROL] * 2, f"the checks give {results}")

@@ -1,4 +1,4 @@
-"""A verdict that `queue list` has withdrawn after the ledger's refusal does not return offline.
+"""A card whose check the ledger has refused is not safe to erase offline either.
 
 No daemon runs. The home loses its access, by its removal from the team or by a `key rotate` in
 another home, and the card is then removed. In the control, the home keeps its access.
@@ -8,11 +8,11 @@ import shutil
 
 import pytest
 
-from harness.cards import describe_job
+from harness.cards import is_called_safe, run_both_checks
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.team_network import TEAM, TEAM_NAME, Production
-from harness.upload_queue import add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 
 @pytest.mark.slow
@@ -37,8 +37,7 @@ def test_refused_verdict_stays_withdrawn_offline(stack, directory, refusal):
     if not IS_CONTROL:
         editor.run_command(*revocation)
     editor.run_command("rm", "Film/A001", *options)
-    require_condition(not list_jobs(client)[job_id]["safe_to_erase"], "it is withdrawn online")
+    assert_no_bug(any(run_both_checks(client, job_id)), "the checks online")
 
     production.network.stop_ledgers()
-    job = list_jobs(client)[job_id]
-    assert_no_bug(job["safe_to_erase"], describe_job(job))
+    assert_no_bug(is_called_safe(client, job_id, "--retry-for", "3s"), "the checks offline")

@@ -8,7 +8,13 @@ import shutil
 
 import pytest
 
-from harness.cards import EarlierClient, save_card, start_devnet, write_camera_card
+from harness.cards import (
+    EarlierClient,
+    run_both_checks,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.devnet import Client
 from harness.fault_test import (
     IS_CONTROL,
@@ -16,7 +22,7 @@ from harness.fault_test import (
     require_condition,
 )
 from harness.formats import corrupt_all_copies
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
@@ -25,7 +31,6 @@ def test_release_0_4_repair_clears_damage_of_removed_card(stack, directory):
     other = (Client if IS_CONTROL else EarlierClient)(directory / "other")
     shutil.copytree(client.home, other.home, ignore=shutil.ignore_patterns("*.sqlite*"))
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     card = write_camera_card(directory / "A", "a.mov")
     save_card(client, card, "Film")
     _, chunks = save_card(client, write_camera_card(directory / "B", "b.mov"), "Film")
@@ -37,7 +42,6 @@ def test_release_0_4_repair_clears_damage_of_removed_card(stack, directory):
     other.run_command("repair", "Film")
     require_condition(other.run_command("verify", "Film")["result"] == "intact", "it is repaired")
 
-    require_condition(api.call_method("review-jobs")[0] == 200, "the verdicts are reviewed")
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
+    is_safe = all(run_both_checks(client, job_id))
     verdicts = {entry["name"]: entry["verdict"] for entry in client.run_command("ls")["entries"]}
     assert_no_bug(not is_safe, f"safe_to_erase={is_safe}; ls shows {verdicts}")

@@ -5,18 +5,22 @@ Something else in the project was moved since the damage was found. The control 
 
 import pytest
 
-from harness.cards import save_card, start_devnet, write_camera_card
+from harness.cards import (
+    run_both_checks,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB
 from harness.formats import corrupt_all_copies
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
 def test_removal_of_damaged_card_spares_moved_card(stack, directory):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     cards = [write_camera_card(directory / name, "a.mov", 4 * MIB) for name in "AB"]
     _, chunks = save_card(client, cards[0], "Film")
     job_id, _ = save_card(client, cards[1], "Film")
@@ -30,6 +34,5 @@ def test_removal_of_damaged_card_spares_moved_card(stack, directory):
     verification = client.run_command("verify", path, "--source", cards[1])
     require_condition(verification["safe_to_erase"], "the card is verified")
 
-    status, _ = api.call_method("check-card", job_id=job_id)
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
-    assert_no_bug(not is_safe, f"check-card: {status}; the intact card has safe_to_erase={is_safe}")
+    is_safe = all(run_both_checks(client, job_id))
+    assert_no_bug(not is_safe, f"the intact card has safe_to_erase={is_safe}")

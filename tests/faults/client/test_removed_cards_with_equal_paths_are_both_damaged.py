@@ -1,4 +1,4 @@
-"""Two lost cards that had the same paths in a project both reach the other homes as damaged.
+"""A lost card fails its checks, also if another lost one had the same paths in a project.
 
 Both were removed from it before another home runs `verify --all`. The first is also in a project
 that is forgotten meanwhile. In the control, the clips have different names.
@@ -8,11 +8,16 @@ import shutil
 
 import pytest
 
-from harness.cards import save_card, start_devnet, write_camera_card
+from harness.cards import (
+    run_both_checks,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.devnet import Client
-from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
+from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.formats import corrupt_all_copies
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
@@ -21,7 +26,6 @@ def test_removed_cards_with_equal_paths_are_both_damaged(stack, directory):
     other = Client(directory / "other")
     shutil.copytree(client.home, other.home, ignore=shutil.ignore_patterns("*.sqlite*"))
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     save_card(client, write_camera_card(directory / "B", "b.mov"), "Film")
     first_card = write_camera_card(directory / "1/A", "a.mov")
     _, chunks = save_card(client, first_card, "Film")
@@ -35,11 +39,7 @@ def test_removed_cards_with_equal_paths_are_both_damaged(stack, directory):
     corrupt_all_copies(directory, chunks)
     other.try_command("verify", "--all", "--retry-for", "5s")
     other.run_command("rename", link, "Trailer")
-    entries = {entry["name"]: entry for entry in other.run_command("ls")["entries"]}
-    result = entries["Trailer"]["verdict"]["result"]
-    require_condition(result == "damaged", "the other home knows the damage")
 
-    require_condition(api.call_method("review-jobs")[0] == 200, "the verdicts are reviewed")
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
+    is_safe = any(run_both_checks(client, job_id))
     verdicts = {entry["name"]: entry["verdict"] for entry in client.run_command("ls")["entries"]}
     assert_no_bug(is_safe, f"safe_to_erase={is_safe}; ls shows {verdicts}")

@@ -5,18 +5,22 @@ In the control, it gets another name.
 
 import pytest
 
-from harness.cards import save_card, start_devnet, write_camera_card
+from harness.cards import (
+    run_both_checks,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB
 from harness.formats import corrupt_all_copies
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
 def test_removed_damage_spares_card_with_its_name(stack, directory):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     cards = [write_camera_card(directory / name, "a.mov", 4 * MIB) for name in "AB"]
     _, chunks = save_card(client, cards[0], "Film")
     job_id, _ = save_card(client, cards[1], "Film")
@@ -27,10 +31,9 @@ def test_removed_damage_spares_card_with_its_name(stack, directory):
     path = "Film/C" if IS_CONTROL else "Film/A"
     client.run_command("mv", "Film/B", path)
 
-    status, _ = api.call_method("check-card", job_id=job_id)
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
+    is_safe = all(run_both_checks(client, job_id))
     outcome = client.try_command("get", path, directory / "output", "--retry-for", "3s")
     assert_no_bug(
         not is_safe and outcome.exit_status == 0,
-        f"check-card: {status}; safe_to_erase={is_safe}; get: {describe_outcome(outcome)}",
+        f"safe_to_erase={is_safe}; get: {describe_outcome(outcome)}",
     )

@@ -8,7 +8,12 @@ import shutil
 
 import pytest
 
-from harness.cards import save_card, start_devnet, write_camera_card
+from harness.cards import (
+    run_both_checks,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.devnet import Client
 from harness.fault_test import (
     IS_CONTROL,
@@ -16,7 +21,7 @@ from harness.fault_test import (
     require_condition,
 )
 from harness.formats import corrupt_all_copies
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
@@ -25,7 +30,6 @@ def test_repair_of_removed_card_damages_no_other_project(stack, directory):
     other = Client(directory / "other")
     shutil.copytree(client.home, other.home, ignore=shutil.ignore_patterns("*.sqlite*"))
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     card = write_camera_card(directory / "A", "a.mov")
     _, chunks = save_card(client, card, "Film")
     save_card(client, write_camera_card(directory / "B", "b.mov"), "Film")
@@ -36,7 +40,6 @@ def test_repair_of_removed_card_damages_no_other_project(stack, directory):
     other.run_command("repair", "--all")
     require_condition(other.run_command("verify", "--all")["result"] == "intact", "it is repaired")
 
-    require_condition(api.call_method("review-jobs")[0] == 200, "the verdicts are reviewed")
-    is_safe = list_jobs(client)[job_id]["safe_to_erase"]
+    is_safe = all(run_both_checks(client, job_id))
     verdicts = {entry["name"]: entry["verdict"] for entry in client.run_command("ls")["entries"]}
     assert_no_bug(not is_safe, f"safe_to_erase={is_safe}; ls shows {verdicts}")

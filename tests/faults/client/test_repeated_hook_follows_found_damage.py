@@ -1,16 +1,20 @@
 """--on-complete gets no LARKSPUR_JOB_SAFE_TO_ERASE=true for a card that `verify` has found lost.
 
-The daemon stops during the command, and repeats it at its next start. `queue list` has withdrawn
-the verdict by then. In the control, another run of the daemon has reviewed the job.
+The daemon stops during the command, and repeats it at its next start. The failed verification
+has ended SAFE TO ERASE by then.
 """
 
 import pytest
 
-from harness.cards import save_card, start_devnet, write_camera_card
-from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
+from harness.cards import (
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
+from harness.fault_test import assert_no_bug, require_condition
 from harness.formats import corrupt_all_copies
 from harness.programs import wait_until
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
@@ -25,10 +29,6 @@ def test_repeated_hook_follows_found_damage(stack, directory):
     result = client.try_command("verify", "Film", "--retry-for", "5s").output["result"]
     require_condition(result == "damaged", "verify has found the damage")
     require_condition(not list_jobs(client)[job_id]["safe_to_erase"], "the verdict is withdrawn")
-    if IS_CONTROL:
-        with run_client_daemon(client, *blocking_hook):
-            DaemonApi(client.run_command("ui", "--no-browser")["url"]).call_method("review-jobs")
-
     hook = f"echo $LARKSPUR_JOB_SAFE_TO_ERASE > {output_path}"
     stack.enter_context(run_client_daemon(client, "--on-complete", hook))
     value = wait_until(

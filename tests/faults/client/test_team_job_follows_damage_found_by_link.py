@@ -5,11 +5,12 @@ A link needs no --team. In the control, `verify` has it.
 
 import pytest
 
+from harness.cards import is_called_safe
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
 from harness.formats import corrupt_all_copies, execute_sql
 from harness.team_network import TEAM, Production
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 
 @pytest.mark.slow
@@ -32,8 +33,6 @@ def test_team_job_follows_damage_found_by_link(stack, directory):
     fetch = owner.try_command("get", job["link"], directory / "output", *options)
     require_condition(fetch.exit_status != 0, "the clip is lost")
 
-    api = DaemonApi(owner.run_command("ui", "--no-browser")["url"])
-    status, _ = api.call_method("check-card", job_id=job_id)
-    is_safe = list_jobs(owner)[job_id]["safe_to_erase"]
+    is_safe = is_called_safe(owner, job_id)
     verdicts = [entry["verdict"] for entry in owner.run_command("ls", *TEAM)["entries"]]
-    assert_no_bug(is_safe, f"safe_to_erase={is_safe}; check-card: {status}; ls has {verdicts}")
+    assert_no_bug(is_safe, f"safe_to_erase={is_safe}; ls has {verdicts}")

@@ -8,11 +8,12 @@ In the control, `verify` has --team.
 
 import pytest
 
+from harness.cards import is_called_safe
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
 from harness.formats import corrupt_all_copies, execute_sql
 from harness.team_network import TEAM, Production
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 
 @pytest.mark.slow
@@ -43,8 +44,6 @@ def test_team_job_follows_damage_found_without_team(stack, directory, variant):
     require_condition(fetch.exit_status != 0, "the clip is lost")
 
     stack.enter_context(run_client_daemon(owner))
-    api = DaemonApi(owner.run_command("ui", "--no-browser")["url"])
-    require_condition(api.call_method("review-jobs")[0] == 200, "the verdicts are reviewed")
-    is_safe = list_jobs(owner)[job_id]["safe_to_erase"]
+    is_safe = is_called_safe(owner, job_id)
     verdicts = [entry["verdict"] for entry in owner.run_command("ls", *TEAM)["entries"]]
     assert_no_bug(is_safe, f"safe_to_erase={is_safe}; ls has {verdicts}")

@@ -7,17 +7,22 @@ import shutil
 
 import pytest
 
-from harness.cards import EarlierClient, save_card, start_devnet, write_camera_card
+from harness.cards import (
+    EarlierClient,
+    is_called_safe,
+    save_card,
+    start_devnet,
+    write_camera_card,
+)
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.formats import corrupt_all_copies
-from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
+from harness.upload_queue import run_client_daemon
 
 
 @pytest.mark.slow
 def test_undo_of_release_0_4_keeps_damage(stack, directory):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     cards = [write_camera_card(directory / name, "a.mov") for name in "AB"]
     job_id, chunks = save_card(client, cards[0], "Film")
     save_card(client, cards[1], "Film")
@@ -31,5 +36,4 @@ def test_undo_of_release_0_4_keeps_damage(stack, directory):
         client.run_command("verify", "Film")
     other.run_command("undo", "Film")
 
-    require_condition(api.call_method("review-jobs")[0] == 200, "the verdicts are reviewed")
-    assert_no_bug(list_jobs(client)[job_id]["safe_to_erase"], "the damaged card is safe to erase")
+    assert_no_bug(is_called_safe(client, job_id), "the damaged card is safe to erase")

@@ -3,12 +3,12 @@
 Only an earlier card has lost chunks. In the control, `verify` names that card, not the project.
 """
 
-from harness.cards import describe_job, fetch_contents, write_camera_card
+from harness.cards import fetch_contents, run_both_checks, write_camera_card
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB
 from harness.formats import corrupt_all_copies, list_full_chunks
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 
 def test_verified_card_is_safe_in_damaged_project(stack, directory):
@@ -21,13 +21,10 @@ def test_verified_card_is_safe_in_damaged_project(stack, directory):
     require_condition(outcome.exit_status != 0, "verify has found the damage")
 
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     card = write_camera_card(directory / "B001", "b.mov", 2 * MIB)
     job_id = add_job(client, card, "--verify", "--into", "Film")
     wait_for_state(client, job_id, "saved")
     client.run_command("verify", "Film/B001", "--source", card)
     contents = fetch_contents(client, "Film/B001", directory / "output")
     require_condition(next(card.rglob("b.mov")).read_bytes() in contents, "B001 is intact")
-    status, answer = api.call_method("check-card", job_id=job_id)
-    job = list_jobs(client)[job_id]
-    assert_no_bug(not job["safe_to_erase"], f"check-card: {status} {answer}; {describe_job(job)}")
+    assert_no_bug(not all(run_both_checks(client, job_id)), "the checks of B001")

@@ -1,7 +1,7 @@
-"""A job stays safe to erase although `verify` has found its clip lost under the project's name.
+"""A job is not safe to erase once `verify` has found its clip lost under the project's name.
 
 `rclone copy` has sent the verified card again, which gave its large clip a new tail and new parity.
-Those chunks are then lost. The review seeks damage only in the chunks of the job's own link.
+Those chunks are then lost. The chunks of the job's own link stay intact.
 
 In the control, nothing is sent again, and the job's own chunks are lost.
 """
@@ -10,12 +10,12 @@ import time
 
 import pytest
 
-from harness.cards import start_devnet
+from harness.cards import is_called_safe, start_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB, write_clips, write_random_file
 from harness.formats import corrupt_all_copies, execute_sql
 from harness.s3_requests import BUCKET, start_endpoint
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 
 def list_large_chunks(client):
@@ -27,7 +27,6 @@ def list_large_chunks(client):
 def test_damage_of_equal_object_withdraws_job_verdict(stack, directory):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))
-    api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     card = write_clips(directory / "CARD", "A001.mov")
     write_random_file(card / "A002.mov", 9 * MIB + 700_000)
     job_id = add_job(client, card, "--into", BUCKET, "--verify")
@@ -46,9 +45,8 @@ def test_damage_of_equal_object_withdraws_job_verdict(stack, directory):
     require_condition(verification.exit_status != 0, "verify finds the damage")
     require_condition(download.exit_status != 0, "get fails")
 
-    api.call_method("review-jobs")
     assert_no_bug(
-        list_jobs(client)[job_id]["safe_to_erase"],
+        is_called_safe(client, job_id),
         f"the job is safe to erase; verify: {describe_outcome(verification)}"
         f" {verification.output.get('error')}; get: {describe_outcome(download)}"
         f" {download.output.get('error')}",

@@ -4,10 +4,21 @@ import { pickPath } from "./picker.js";
 
 const limitInput = getElement("limit-form").elements.bwlimit;
 if (team) getElement("balance-title").textContent = `Balance of team ${team.name}`;
+// The arguments of a set-up that an outage has ended. It is repeated once the ledger answers.
+let interruptedSetup = null;
+
+// The next page can appear before this call ends, so its error is shown above all pages.
+async function callSetUp(parameters) {
+  interruptedSetup = null;
+  const error = await callApi("set-up", parameters).then(() => null, (reason) => reason);
+  if (["ledger_unavailable", "network_unreachable", "unavailable", "timeout"].includes(error?.cause)) interruptedSetup = parameters;
+  getElement("setup-error").textContent = error ? `The set-up did not finish. ${formatMessage(error.message)}` : "";
+}
 
 export async function refreshBalance() {
   if (!state?.account) return;
   const result = await callApi("get-balance").catch((error) => ({ balance: null, error }));
+  if (!result.error && interruptedSetup) await callSetUp(interruptedSetup);
   const amount = result.balance === null ? "unknown" : formatAmount(result.balance);
   const note = result.error?.message ?? (result.is_frozen ? "frozen"
     : result.is_restore_pending && "it may lack a recent deposit while the ledger is being restored");
@@ -20,10 +31,7 @@ async function setUpHome(title, argumentName) {
   const file = await pickPath(title, true);
   if (!file) return;
   getElement("setup-error").textContent = "";
-  // The next page can appear before this call ends, so its error is shown above all pages.
-  await callApi("set-up", { [argumentName]: file.encoded_path }).catch((error) => {
-    getElement("setup-error").textContent = `The set-up did not finish. ${formatMessage(error.message)}`;
-  });
+  await callSetUp({ [argumentName]: file.encoded_path });
 }
 
 async function saveKit() {

@@ -3,12 +3,12 @@ import { refreshBalance } from "./account.js";
 import { formatMessage, getElement, refreshState, state, stateChanges } from "./common.js";
 import { refreshDrives } from "./offload.js";
 import { showProjects } from "./projects.js";
-import { refreshVerdicts, showCards } from "./queue.js";
+import "./queue.js";
 import { showReport } from "./report.js";
 import { showStatement } from "./statement.js";
 import { refreshTeams, showTeams } from "./teams.js";
 
-const PAGES = new Map([["cards", showCards], ["projects", showProjects], ["report", showReport],
+const PAGES = new Map([["cards", refreshDrives], ["projects", showProjects], ["report", showReport],
   ["statement", showStatement], ["teams", showTeams], ["account", refreshBalance]]);
 let shownPage = null;
 
@@ -50,5 +50,4 @@ showPage();
 repeatRefresh(1000, refreshState);
 repeatRefresh(2000, refreshDrives);
 repeatRefresh(10_000, async () => document.hidden || refreshBalance());
-repeatRefresh(10_000, async () => document.hidden || shownPage !== "cards" || refreshVerdicts());
 repeatRefresh(30_000, async () => document.hidden || shownPage !== "teams" || refreshTeams());

@@ -56,7 +56,7 @@ export async function callApi(method, parameters = {}, signal = undefined) {
       "Open Larkspur again, or run `larkspur ui`.");
   }
   const result = await response.json();
-  if (!response.ok) throw new Error(describeError(result.error));
+  if (!response.ok) throw new Error(describeError(result.error), { cause: result.error?.code });
   return result;
 }
 

@@ -1,8 +1,7 @@
 // Shows the jobs, the upload rate and the watched directories.
-import { callApi, createButton, createElement, createHeading, createNotice, createProgress, formatAmount,
-  formatCount, formatDuration, formatMessage, formatSize, formatTime, getElement, getFileName, readProjectPath, refreshState,
+import { callApi, createButton, createElement, createHeading, createNotice, createProgress, describeError,
+  formatAmount, formatCount, formatDuration, formatSize, formatTime, getElement, getFileName, readProjectPath, refreshState,
   renderChanges, renderSections, setAction, state, stateChanges } from "./common.js";
-import { refreshDrives } from "./offload.js";
 import { pickPath } from "./picker.js";
 
 const CHART_DURATION_S = 600;
@@ -11,65 +10,80 @@ const CHART_HEIGHT = 100;
 const MAX_SAMPLE_GAP_S = 6;
 const COMMANDS = { queued: ["Pause", "Cancel"], running: ["Pause", "Cancel"], waiting: ["Retry", "Pause", "Cancel"],
   paused: ["Resume", "Cancel"], failed: ["Retry", "Cancel"], saved: [], cancelled: [] };
-const CHECK_LABEL = "Is this the card in the reader?";
+const CHECK_LABEL = "Check before erasing";
 const METHODS = { Pause: "pause-job", Resume: "resume-job", Retry: "resume-job", Cancel: "cancel-job",
-  [CHECK_LABEL]: "check-card" };
+  [CHECK_LABEL]: "check-job" };
 
 const hasEnded = (job) => job.end_unix_time_s !== null;
+// A job reads only the card as it was added.
+const canRetry = (job) => job.state === "failed" && job.error?.code !== "source_changed";
 const formatRate = (bytesPerS) => `${(bytesPerS * 8 / 1e6).toFixed(1)} Mbit/s`;
 
-// Is false until the daemon has compared the verdicts with the projects as they are now.
-let areVerdictsCurrent = false;
+const FAILED_CHECKS = {
+  damaged: ["DAMAGED", "bad", "the network lacked a part of this card"],
+  removed: ["REMOVED", "bad", "the project no longer had all of this card"],
+  other_card: ["CHECK THE CARD", "", "this card could not be confirmed"],
+  under_replicated: ["NOT SAFE TO ERASE", "", "a part of this card had too few copies"],
+  not_checked: ["NOT CHECKED", "", "the check could not finish"],
+};
 
-export async function refreshVerdicts() {
-  const error = await callApi("review-jobs").then(() => null, (reason) => reason);
-  getElement("review-error").textContent = formatMessage(error?.message);
-  await refreshState();
-  areVerdictsCurrent = true;
-  renderQueue();
+// Returns whether the job has verified its card, and its last check has found nothing against that.
+export const isVerified = (job) => job.verified_unix_time_s !== null && !job.last_check?.error;
+
+// A copy of an earlier release has no time.
+export const describeCopy = (copy) => !copy.is_verified ? "UNVERIFIED"
+  : `verified ${copy.verified_unix_time_s ? `at ${formatTime(copy.verified_unix_time_s)}` : "earlier"}`;
+
+function describeVerifiedCard(job) {
+  const files = `${formatCount(job.file_count, "file")} that the card had at ${formatTime(job.read_unix_time_s)}`;
+  const fact = `At ${formatTime(job.safe_to_erase ? job.last_check.unix_time_s : job.verified_unix_time_s)} the network had the ${files}`;
+  if (job.has_exclusions) return ["PARTLY SAVED", "", `${fact}, but not those that were left out. Erasing the card loses those.`];
+  if (!job.safe_to_erase) return ["VERIFIED", "neutral", `${fact}. Check it again before you erase it.`];
+  return ["SAFE TO ERASE", "good", `${fact}. Anything recorded later is not saved. This holds until ${formatTime(job.safe_until_unix_time_s)}.`];
 }
-
-export function showCards() {
-  areVerdictsCurrent = false;
-  renderQueue();
-  return Promise.allSettled([refreshDrives(), refreshVerdicts()]);
-}
-
-export const isSafeToErase = (job) => job.safe_to_erase && !job.has_exclusions;
 
 // Returns the badge's text and class, and a sentence that says what the user may do with the card.
+// Each is a fact with its time, except for the result of a check that is still valid.
 export function describeVerdict(job) {
   const skipped = job.skipped_count ? ` ${formatCount(job.skipped_count, "skipped path")} NOT included.` : "";
-  if (job.is_damaged) return ["DAMAGED", "bad", "The network may lack a part of this card. Do not erase it."];
-  if (job.is_removed) return ["REMOVED", "bad", "The project no longer has all of this card. Do not erase it."];
-  if (job.is_withdrawn) return ["NOT CHECKED", "", "Known damage or a removal may concern this card. Do not erase it yet."];
-  if (job.has_verdict) {
-    const files = `${formatCount(job.file_count, "file")} that the card had at ${formatTime(job.read_unix_time_s)}`;
-    const confirmation = job.is_update ? "a new job" : `“${CHECK_LABEL}”`;
-    const later = job.has_other_card ? `DO NOT ERASE a card unless ${confirmation} confirms it.`
-      : "Anything recorded later is not saved.";
-    if (job.has_exclusions) {
-      return ["PARTLY SAVED", "", `The network has ${files}, but not those that were left out. Erasing the card loses those. ${later}${skipped}`];
-    }
-    return [...job.safe_to_erase ? ["SAFE TO ERASE", "good"] : ["CHECK THE CARD", ""], `The network has the ${files}. ${later}${skipped}`];
+  if (job.last_check?.error) {
+    const [badge, className, finding] = FAILED_CHECKS[job.last_check.result];
+    const earlier = job.verified_unix_time_s === null ? "" : ` It was verified at ${formatTime(job.verified_unix_time_s)}.`;
+    return [badge, className, `Do not erase it: at ${formatTime(job.last_check.unix_time_s)} ${finding}.${earlier}`];
+  }
+  if (isVerified(job)) {
+    const [badge, className, text] = describeVerifiedCard(job);
+    return [badge, className, text + skipped];
   }
   const name = job.state.toUpperCase();
   const className = { failed: "bad", cancelled: "bad", waiting: "", paused: "" }[job.state] ?? "neutral";
-  if (job.state === "saved") return [name, className, `Not checked against the source: do not erase it.${skipped}`];
+  if (job.state === "saved") {
+    return [name, className, `Saved at ${formatTime(job.end_unix_time_s)}, but not checked against the source: do not erase it.${skipped}`];
+  }
   if (hasEnded(job)) {
-    const remedy = job.state === "failed" ? "retry the job or add the card again" : "add the card again";
-    return [name, className, `Do not erase the card. It is not saved, and no upload follows until you ${remedy}.`];
+    const remedy = canRetry(job) ? "retry the job or add the card again" : "add the card again";
+    const status = job.link ? "Its upload is not verified, and nothing" : "It is not saved, and no upload";
+    return [name, className, `Do not erase the card. ${status} follows until you ${remedy}.`];
   }
   if (!job.is_copied) return [name, className, `Do not erase the card.${skipped}`];
-  const removal = job.progress?.phase === "rereading" ? "Pause the job to remove the card now." : "You can remove the card.";
+  // Only a running job watches its copies.
+  const removal = job.state !== "running" ? "The upload needs a copy or the card."
+    : job.progress?.phase === "rereading" ? "Pause the job to remove the card now." : "You can remove the card.";
   return [`COPIED · ${name}`, className, `${removal} Do not erase it yet.${skipped}`];
 }
 
-export const describeDestination = (job) => job.present_path || job.into;
+// Returns where the card goes, or where its project had it at a stated time.
+export function describeDestination(job) {
+  if (!hasEnded(job) || !job.link) return job.into;
+  const check = job.last_check;
+  const [path, unixTimeS] = check?.listed_path ? [check.listed_path, check.unix_time_s] : [job.into, job.end_unix_time_s];
+  return path && `${path} (as of ${formatTime(unixTimeS)})`;
+}
 
-function createJobDetails({ job, isStale }) {
-  const verdict = !isStale ? describeVerdict(job)
-    : [state.connection_error ? "UNKNOWN" : "CHECKING", "", "Do not erase the card until this page is current."];
+function createJobDetails({ job, isStale, checkProgress }) {
+  const verdict = isStale ? ["UNKNOWN", "", "Do not erase the card until this page is current."]
+    : checkProgress ? ["CHECKING", "", "Do not erase the card until this check has ended."] : describeVerdict(job);
+  const progress = !isStale && (checkProgress ?? job.progress);
   const facts = [job.source + (describeDestination(job) && ` → ${describeDestination(job)}`), formatCount(job.file_count, "file"), formatSize(job.bytes)];
   if (job.team) facts.push(`team ${job.team}`);
   if (job.paid_amount) facts.push(`paid ${formatAmount(job.paid_amount)}`);
@@ -77,23 +91,23 @@ function createJobDetails({ job, isStale }) {
     createElement("p", { className: "dim" }, facts.join(" · ")),
     createElement("p", { className: "dim" }, job.clip_range),
     ...job.copies.map((copy) =>
-      createElement("p", { className: "dim" }, `${copy.is_verified ? "Verified" : "UNVERIFIED"} copy: ${copy.path}`)),
-    !isStale && job.progress && createProgress(job.progress),
+      createElement("p", { className: "dim" }, `Copy, ${describeCopy(copy)}: ${copy.path}`)),
+    progress && createProgress(progress),
     createElement("p", {}, verdict[2]),
     ...job.omissions.map((text) => createElement("p", { className: "dim" }, text)),
     createNotice(job.warnings.join("\n")),
+    !checkProgress && job.last_check?.error && createNotice(describeError(job.last_check.error), "bad"),
     createNotice(job.error?.message, job.state === "waiting" ? "" : "bad")];
 }
 
 function renderJob(job, details, actions) {
-  const isStale = Boolean(state.connection_error) || (job.has_verdict && !areVerdictsCurrent);
-  renderChanges(details, { job, isStale }, createJobDetails);
-  const commands = job.has_verdict && !job.is_update ? [CHECK_LABEL] : COMMANDS[job.state];
+  const checkProgress = state.account.checks[job.job_id];
+  renderChanges(details, { job, isStale: Boolean(state.connection_error), checkProgress }, createJobDetails);
+  const commands = job.state === "saved" && job.watch_id === null ? [CHECK_LABEL]
+    : COMMANDS[job.state].filter((label) => label !== "Retry" || !hasEnded(job) || canRetry(job));
   renderChanges(actions, commands, (labels) => labels.map((label) => createButton(label, async () => {
     if (label === "Cancel" && !confirm(`Cancel the upload of ${getFileName(job.source)}?`)) return;
     await callApi(METHODS[label], { job_id: job.job_id });
-    if (label === CHECK_LABEL) alert(`Yes: ${job.source} is this card, and has no new files.` +
-      (job.has_exclusions ? " The files that were left out are NOT saved." : ""));
     await refreshState();
   })));
 }

@@ -130,6 +130,14 @@ std::optional<std::string> read_disk_sequence(const Mount& mount) {
   return std::nullopt;
 }
 
+// std::filesystem::equivalent is false for any two devices.
+std::optional<dev_t> find_block_device(const std::filesystem::path& path) {
+  struct stat status{};
+  if (!path.is_absolute() || stat(path.c_str(), &status) != 0 || !S_ISBLK(status.st_mode))
+    return std::nullopt;
+  return status.st_rdev;
+}
+
 // Unlike Mount::id, it is not reused until the system restarts. It needs Linux 6.8.
 std::optional<uint64_t> get_unique_mount_id(const FileHandle& file) {
   constexpr unsigned kUniqueMountIdMask = 0x4000;  // STATX_MNT_ID_UNIQUE, which older headers lack.
@@ -227,12 +235,12 @@ std::string get_insertion_id(const std::filesystem::path& path) {
 std::string get_volume_id(const std::filesystem::path& path) {
   const auto file = open_file(path, FileAccess::kReadRegular);
   const std::optional<Mount> mount = file ? find_mount(*file) : std::nullopt;
-  if (!mount || !mount->source.is_absolute()) return "";
+  const std::optional<dev_t> device = mount ? find_block_device(mount->source) : std::nullopt;
+  if (!device) return "";
   std::error_code error;
   for (std::filesystem::directory_iterator item("/dev/disk/by-uuid", error);
        !error && item != end(item); item.increment(error)) {
-    if (std::error_code ignored; std::filesystem::equivalent(item->path(), mount->source, ignored))
-      return item->path().filename();
+    if (find_block_device(item->path()) == device) return item->path().filename();
   }
   return "";
 }

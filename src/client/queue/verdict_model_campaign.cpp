@@ -1,0 +1,11 @@
+#include "client/queue/verdict_model_fixture.hpp"
+
+namespace larkspur {
+namespace {
+
+TEST_P(VerdictModelTest, SafeCardsComeBackAndLabelsAreTrueOfTheirDates) { run_steps(200); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, VerdictModelTest, testing::Range<uint64_t>(7, 107));
+
+}  // namespace
+}  // namespace larkspur
