@@ -18,9 +18,6 @@ constexpr Duration kMaxForwardTimeout = 1min;
 constexpr Duration kTrialInterval = 4s;
 constexpr double kMaxBusyShare = 0.25;
 constexpr Duration kKeptLeadLifetime = 5s;
-// The chunks that are being quoted, or wait for their payment.
-constexpr size_t kMinQuotedCount = 64;
-constexpr Duration kQuoteLeadDuration = 6s;
 constexpr Duration kPaymentDuration = 1s;
 
 }  // namespace
@@ -47,9 +44,7 @@ bool ChunkSender::QueueEntry::is_last_of_oldest_job() const {
 
 Task<> ChunkSender::QueueEntry::wait_for_quote_turn() {
   if (is_last_of_oldest_job()) co_return;
-  sender_.quote_turns_.set_capacity(
-      std::max(kMinQuotedCount, sender_.window_.count_chunks(kQuoteLeadDuration)));
-  quote_turn_ = co_await sender_.quote_gate_.acquire_permit([this] { return job_rank_; });
+  quote_turn_ = co_await sender_.window_.acquire_quote_turn([this] { return job_rank_; });
 }
 
 Task<> ChunkSender::QueueEntry::wait_for_payment_turn() {
@@ -89,14 +84,7 @@ void ChunkSender::QueueEntry::leave_queue() {
 
 ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, CoordinatorPool& pool,
                          UploadScheduler& scheduler, TransferWindow& window)
-    : context_(context), caller_(caller), pool_(pool), scheduler_(scheduler), window_(window) {
-  window.set_input_predicate([this] { return announced_chunks_.get_used_count() > 0; });
-}
-
-Semaphore::Permit ChunkSender::announce_input(std::optional<uint64_t> remaining_chunk_count) {
-  return *announced_chunks_.try_acquire(
-      remaining_chunk_count.value_or(std::numeric_limits<uint32_t>::max()));
-}
+    : context_(context), caller_(caller), pool_(pool), scheduler_(scheduler), window_(window) {}
 
 Task<Result<>> ChunkSender::refresh_view(const Job& job) {
   if (job.is_view_stale) {
@@ -147,18 +135,9 @@ Duration ChunkSender::estimate_drain_duration() const {
       std::min(chunk_count * to_seconds(window_.estimate_link_duration()), to_seconds(24h)));
 }
 
-bool ChunkSender::needs_cut_through() const {
-  return has_urgent_tail() || (can_blocks_help() && window_.has_steady_rate() &&
-                               window_.is_memory_bound() && !window_.is_link_full());
-}
-
-bool ChunkSender::can_blocks_help() const {
-  const Duration rtt = window_.estimate_path_rtt();
-  return !is_network_overloaded() && (rtt == 0s || rtt >= kMaxLanRtt);
-}
-
 bool ChunkSender::has_urgent_tail() const {
-  if (!can_blocks_help()) return false;
+  const Duration rtt = window_.estimate_path_rtt();
+  if (is_network_overloaded() || (rtt > 0s && rtt < kMaxLanRtt)) return false;
   const Duration tail_duration =
       kEndDuration +
       from_seconds(kEndTransferCount * to_seconds(transfer_durations_.get_smoothed_rtt()));

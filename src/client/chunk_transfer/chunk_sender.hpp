@@ -64,8 +64,6 @@ class ChunkSender {
   ChunkSender(ClientContext context, GroupCaller& caller, CoordinatorPool& pool,
               UploadScheduler& scheduler, TransferWindow& window);
 
-  // See Client::announce_input.
-  Semaphore::Permit announce_input(std::optional<uint64_t> remaining_chunk_count);
   // Looks up the group and its receipts again if job.is_view_stale.
   Task<Result<>> refresh_view(const Job& job);
   // Succeeds once the group has saved a late chunk of the tail by itself, as when a standby
@@ -89,12 +87,8 @@ class ChunkSender {
   // Returns whether the link will have taken the last chunk within seconds, and further routes can
   // help.
   bool has_urgent_tail() const;
-  // Returns whether the time to a chunk's receipts sets the upload's duration: in the tail, or
-  // because the chunks that wait for theirs fill the memory.
-  bool needs_cut_through() const;
-  bool can_blocks_help() const;
   uint64_t count_unsent_chunks() const {
-    return announced_chunks_.get_used_count() + queued_chunks_.get_used_count();
+    return window_.count_announced_chunks() + queued_chunks_.get_used_count();
   }
   // Returns how long the link needs for all bytes that it has yet to take.
   Duration estimate_drain_duration() const;
@@ -124,11 +118,7 @@ class ChunkSender {
   TimePoint handover_time_;        // When a coordinator last took a chunk.
   TimePoint trial_time_;           // When the circuit breaker admits the next transfer.
   TimePoint receiver_trial_time_;  // When a slow transfer may next try a second receiver.
-  Semaphore quote_turns_{context_.loop, 1};
-  RankedGate quote_gate_{context_.loop, quote_turns_};
-  // Both only count: the chunks that a producer has yet to supply, and those that wait for the
-  // link.
-  Semaphore announced_chunks_{context_.loop, std::numeric_limits<int64_t>::max()};
+  // Only counts the chunks that wait for the link.
   Semaphore queued_chunks_{context_.loop, std::numeric_limits<int64_t>::max()};
   std::map<size_t, size_t> entry_counts_;  // By job rank, without zeros.
   std::list<QueueEntry*> failed_entries_;  // Those with a `failed_lead_`, oldest first.

@@ -85,7 +85,7 @@ Task<Semaphore::Permit> Client::acquire_upload_permit(uint64_t byte_count) {
 }
 
 Semaphore::Permit Client::announce_input(std::optional<uint64_t> remaining_chunk_count) {
-  return components_->sender.announce_input(remaining_chunk_count);
+  return components_->upload_window.announce_chunks(remaining_chunk_count);
 }
 
 Task<Result<SavedChunk>> Client::save_chunk(ChunkAddress address, Payload payload,

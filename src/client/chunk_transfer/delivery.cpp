@@ -398,7 +398,7 @@ class ChunkSender::Delivery {
       sender_.offered_bytes_ += chunk_.get_size();
     const std::optional<Duration> duration = window_.estimate_transfer_duration();
     const bool is_fast = sender_.transfer_durations_.get_smoothed_rtt() < kMinRangedDuration;
-    auto options = make_push_options(lease.get_record(), sender_.needs_cut_through() && !is_fast);
+    auto options = make_push_options(lease.get_record(), sender_.has_urgent_tail() && !is_fast);
     // If two coordinators have not admitted an urgent chunk, a member gets it as a plain copy, and
     // then forwards it from its disk.
     const bool is_plain_copy = sender_.has_urgent_tail() && schedule_.coordinator_count > 2 &&

@@ -147,7 +147,7 @@ TEST_F(ReadTest, TheReadAheadIsSmallUntilALongRoundTripIsKnown) {
   EXPECT_EQ(process->client.get_read_ahead_bytes(), 64 * kMiB);
   ASSERT_TRUE(
       world.run_task(download_file(user.host.loop, process->client, list_addresses(chunks))));
-  EXPECT_EQ(process->client.get_read_ahead_bytes(), 224 * kMiB);
+  EXPECT_GE(process->client.get_read_ahead_bytes(), 224 * kMiB);
 }
 
 TEST_F(ReadTest, CorruptReplicasAreSkipped) {

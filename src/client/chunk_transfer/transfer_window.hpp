@@ -1,27 +1,34 @@
 #pragma once
 
 #include "client/chunk_transfer/bottleneck_detector.hpp"
-#include "client/chunk_transfer/concurrency_controller.hpp"
+#include "client/chunk_transfer/link_controller.hpp"
 #include "client/chunk_transfer/queue_probe.hpp"
 #include "client/chunk_transfer/ranked_gate.hpp"
 #include "client/chunk_transfer/types.hpp"
 #include "common/core/semaphore.hpp"
-#include "common/core/token_bucket.hpp"
 
 namespace larkspur::chunk_transfer {
 
-// Returns the memory for an upload's chunks that keeps the process under 512 MiB, beside the nodes'
-// records and connections.
-uint64_t compute_gigabit_memory(int section_depth, uint64_t max_transfer_count);
+// Returns what an upload's chunks may take of a process of 512 MiB, beside the nodes' records and
+// connections.
+uint64_t compute_base_memory(int section_depth, uint64_t max_transfer_count);
 
-// Admits chunks to one direction of the client's link, as its ConcurrencyController allows. A chunk
-// passes three bounds, all of which follow the link's rate: memory, the lead, and a transfer slot.
+// The I/O of one direction's LinkController: it samples the link and the stages, and holds a
+// semaphore for each window. It sets no size of its own.
 class TransferWindow {
  public:
   TransferWindow(const NetworkContext& context, const ClientOptions& options, QueueProbe& probe,
                  Direction direction);
 
+  // See Client::announce_input.
+  Semaphore::Permit announce_chunks(std::optional<uint64_t> remaining_chunk_count);
+  uint64_t count_announced_chunks() const { return announced_chunks_.get_used_count(); }
+
   Task<Semaphore::Permit> acquire_memory(uint64_t byte_count);
+  // A chunk holds this from its quotes until it has the lead.
+  Task<Semaphore::Permit> acquire_quote_turn(RankFunction get_rank) {
+    return quote_gate_.acquire_permit(std::move(get_rank));
+  }
   // The lead is the chunks that the link will take within seconds. A chunk is paid or looked up
   // under this permit, and releases it once it has a slot. A preferred chunk passes the others,
   // which follow in the order of `get_rank`.
@@ -44,8 +51,6 @@ class TransferWindow {
   bool has_pending_chunk() const {
     return get_transfer_count() + lead_.get_used_count() + memory_.get_used_count() > 0;
   }
-  // Returns whether the link lacks chunks because those that wait for receipts fill the memory.
-  bool is_memory_bound() const;
   bool has_steady_rate() const { return controller_.has_steady_rate(); }
   bool is_link_full() const { return controller_.is_link_full(); }
   bool needs_pacing() const { return controller_.needs_pacing(); }
@@ -55,10 +60,11 @@ class TransferWindow {
   bool has_spare_capacity() const {
     return get_waiter_count() == 0 && controller_.is_link_underused();
   }
-  // Returns how many chunks the link moves in `duration`.
-  size_t count_chunks(Duration duration) const;
-  // Returns `base_bytes` up to 1 Gbit/s, and more for a faster link with long round trips.
-  uint64_t compute_memory_limit(uint64_t base_bytes) const;
+  size_t count_chunks(Duration duration) const { return controller_.count_chunks(duration); }
+  // Scales `base_bytes`, which suits a process of 512 MiB, to the link and the machine.
+  uint64_t compute_memory_limit(uint64_t base_bytes) const {
+    return controller_.compute_memory_limit(base_bytes);
+  }
   // Estimates how long a transfer takes at an equal share of the rate. Returns nothing if the link
   // has been silent for seconds.
   std::optional<Duration> estimate_transfer_duration() const;
@@ -69,15 +75,18 @@ class TransferWindow {
   Duration estimate_path_rtt() const { return probe_.estimate_path_rtt(); }
 
   StageTimes& get_stages() { return stages_; }
-  // Says whether a producer has announced chunks that it has yet to supply.
-  void set_input_predicate(std::function<bool()> has_input) { has_input_ = std::move(has_input); }
   // Returns nothing while no chunk is in any stage.
   std::optional<Bottleneck> get_present_bottleneck() const;
   TransferReport make_report() const;
 
  private:
   size_t get_waiter_count() const;
+  uint64_t get_base_memory() const;
+  bool is_at_rate_limit() const;
+  // Returns whether the link lacks chunks because those that wait for receipts fill the memory.
+  bool is_memory_bound() const;
   void request_probes();
+  void resize_windows();
   Task<> sample_link();
   Task<> sample_bottleneck();
 
@@ -87,24 +96,21 @@ class TransferWindow {
   QueueProbe& probe_;
   ClientOptions options_;
   Direction direction_;
-  uint64_t max_memory_bytes_;
-  size_t max_transfer_count_;
-  ConcurrencyController controller_;
-  // What a link of 1 Gbit/s could move, with a burst of all chunks in memory, as after a stall.
-  TokenBucket gigabit_bucket_;
-  bool has_exceeded_gigabit_ = false;
-  Semaphore memory_;
-  Semaphore lead_;
-  Semaphore slots_;
-  // Of the chunks that are not preferred, these let one at a time wait for the lead and for a slot.
-  RankedGate lead_gate_;
-  RankedGate slot_gate_;
+  LinkController controller_;
+  Semaphore announced_chunks_{loop_, std::numeric_limits<int64_t>::max()};  // It only counts.
+  Semaphore memory_{loop_, 0};
+  Semaphore quote_turns_{loop_, 0};
+  Semaphore lead_{loop_, 0};
+  Semaphore slots_{loop_, 0};
+  // Of the chunks that are not preferred, these let one at a time wait for each window.
+  RankedGate quote_gate_{loop_, quote_turns_};
+  RankedGate lead_gate_{loop_, lead_};
+  RankedGate slot_gate_{loop_, slots_};
   Semaphore extra_flows_;
-  Condition slot_acquired_;
+  Condition slot_acquired_{loop_};
   StageTimes stages_{loop_};
   BottleneckDetector detector_;
-  std::function<bool()> has_input_;
-  TaskScope sampler_;
+  TaskScope samplers_{loop_};
 };
 
 }  // namespace larkspur::chunk_transfer

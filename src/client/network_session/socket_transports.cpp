@@ -2,7 +2,7 @@
 
 #include "client/network_session/proxy_option.hpp"
 #include "common/core/random.hpp"
-#include "common/platform/process.hpp"
+#include "common/platform/memory.hpp"
 #include "common/transport/threaded_transport.hpp"
 #include "common/transport/tls_transport.hpp"
 
@@ -31,7 +31,7 @@ Result<std::unique_ptr<Transport>> SocketTransports::create_transport(
 
 ClientOptions SocketTransports::make_client_options() const {
   const TransportLimits limits = make_limits();
-  return {.max_memory_bytes = platform::get_physical_memory_bytes() / 4,
+  return {.max_memory_bytes = platform::get_usable_memory_bytes() / 8,
           .max_transfer_count = limits.max_outbound_connection_count * 7 / 8,
           .may_exceed_dial_budget = !options_.nat_entry_count && !proxy_,
           .has_proxy = proxy_ != nullptr,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 
 // Virtual memory. Every range is a whole number of pages.
@@ -14,5 +15,9 @@ void free_address_space(std::span<char> reservation);
 bool commit_pages(std::span<char> pages);
 // Returns the physical memory of committed pages, which stay accessible with undefined content.
 void discard_pages(std::span<char> pages);
+
+// Returns the physical memory, or the limit of this process's container if that is lower. Only
+// Linux has containers.
+uint64_t get_usable_memory_bytes();
 
 }  // namespace larkspur::platform

@@ -4,11 +4,14 @@ import math
 
 from checker.check_result import CheckResult
 from checker.ground_truth import Node
-from checker.record import describe_command
+from checker.record import Json, describe_command
 from checker.run import Run
+from checker.transfer_metrics import get_rate_mbit
 
 MAX_NODE_MEMORY_MIB = 64
-MAX_CLIENT_MEMORY_MIB = 512
+BASE_CLIENT_MEMORY_MIB = 512
+FIXED_CLIENT_MEMORY_MIB = 256
+MAX_BUFFERED_S = 6
 MAX_LOST_HOST_FRACTION = 0.1
 
 
@@ -22,13 +25,22 @@ def check_node_memory(run: Run, check_result: CheckResult) -> None:
 
 
 def check_client_memory(run: Run, check_result: CheckResult) -> None:
-    """No client passes 512 MiB."""
+    """No client passes the larger of 512 MiB, and 256 MiB plus 6 s of its link's rate."""
     for command in run.record.list_commands("put", "repeated_put", "get", "cat"):
         if peak_mib := command.get("peak_rss_kib", 0) / 1024:
+            limit_mib = _compute_client_memory_limit_mib(run, command)
             check_result.require(
-                peak_mib <= MAX_CLIENT_MEMORY_MIB,
-                f"{peak_mib:.0f} MiB: {describe_command(command)}",
+                peak_mib <= limit_mib,
+                f"{peak_mib:.0f} MiB, over {limit_mib:.0f}: {describe_command(command)}",
             )
+
+
+def _compute_client_memory_limit_mib(run: Run, command: Json) -> float:
+    direction = "down" if command["operation"] in ("get", "cat") else "up"
+    verifiers = {verifier["name"]: verifier for verifier in run.record.plan["verifiers"]}
+    rate_mbit = get_rate_mbit((run.record.clients | verifiers)[command["client"]], direction)
+    buffered_mib = MAX_BUFFERED_S * rate_mbit * 125_000 / (1 << 20)
+    return max(BASE_CLIENT_MEMORY_MIB, FIXED_CLIENT_MEMORY_MIB + buffered_mib)
 
 
 def check_exits(run: Run, check_result: CheckResult) -> None:

@@ -3,12 +3,14 @@
 #include <sched.h>
 #include <sys/auxv.h>
 
+#include <algorithm>
 #include <bit>
 #include <csignal>
 #include <cstdlib>
 #include <fstream>
 
 #include "common/platform/child_process.hpp"
+#include "common/platform/memory.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
@@ -39,6 +41,25 @@ size_t count_usable_cores() {
   cpu_set_t cores{};
   sched_getaffinity(0, sizeof(cores), &cores);
   return CPU_COUNT(&cores);
+}
+
+// Each line of /proc/self/cgroup is ID:CONTROLLERS:PATH, and the limits of all ancestors apply.
+uint64_t get_usable_memory_bytes() {
+  uint64_t byte_count = get_physical_memory_bytes();
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string id, controllers, path; std::getline(groups, id, ':') &&
+                                          std::getline(groups, controllers, ':') &&
+                                          std::getline(groups, path);) {
+    if (!controllers.empty() && controllers != "memory") continue;
+    std::filesystem::path directory = "/sys/fs/cgroup/" + controllers;
+    for (const std::filesystem::path& name : std::filesystem::path("." + path)) {
+      directory /= name;
+      std::ifstream file(directory /
+                         (controllers.empty() ? "memory.max" : "memory.limit_in_bytes"));
+      if (uint64_t limit = 0; file >> limit) byte_count = std::min(byte_count, limit);
+    }
+  }
+  return byte_count;
 }
 
 std::filesystem::path get_user_data_directory() {

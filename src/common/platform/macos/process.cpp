@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "common/platform/child_process.hpp"
+#include "common/platform/memory.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
@@ -26,6 +27,8 @@ std::vector<int> list_process_ids() {
   ids.resize(std::max(proc_listallpids(ids.data(), static_cast<int>(ids.size() * sizeof(int))), 0));
   return ids;
 }
+
+uint64_t get_usable_memory_bytes() { return get_physical_memory_bytes(); }
 
 // macOS has no affinity masks.
 size_t count_usable_cores() { return std::thread::hardware_concurrency(); }

@@ -2,6 +2,8 @@
 
 #include <windows.h>
 
+#include "common/platform/process.hpp"
+
 namespace larkspur::platform {
 
 std::span<char> reserve_address_space(size_t size) {
@@ -20,5 +22,7 @@ bool commit_pages(std::span<char> pages) {
 void discard_pages(std::span<char> pages) {
   VirtualAlloc(pages.data(), pages.size(), MEM_RESET, PAGE_READWRITE);
 }
+
+uint64_t get_usable_memory_bytes() { return get_physical_memory_bytes(); }
 
 }  // namespace larkspur::platform
