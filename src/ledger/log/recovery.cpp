@@ -85,8 +85,15 @@ Result<LogEntry> lock_follower_outbox(LogTable& table, Term term) {
 
 using OutboxLock = std::function<Result<LogEntry>(LogTable&)>;
 
-Result<> replace_suffix(LogTable& table, const OutboxLock& lock, const wire::LogPrefix& prefix,
-                        const std::vector<LogEntry>& entries, bool may_be_confirmed) {
+Result<> replace_suffix(LogTable& table, const OutboxLock& lock, wire::LogPrefix prefix,
+                        std::span<const LogEntry> entries, bool may_be_confirmed) {
+  // The search for `prefix` ends too early if either log is replaced during it.
+  for (; !entries.empty(); entries = entries.subspan(1)) {
+    ASSIGN_OR_RETURN(const bool is_stored, has_prefix(table, make_prefix(entries.front())));
+    if (!is_stored) break;
+    prefix = make_prefix(entries.front());
+  }
+  if (entries.empty()) return {};
   ASSIGN_OR_RETURN(LogEntry last, lock(table));
   ASSIGN_OR_RETURN(const bool is_continuation, has_prefix(table, prefix));
   if (!is_continuation) return make_superseded_error(entries.back().term);
