@@ -6,6 +6,7 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 system=$1
+repository=$PWD
 cross_directory=$PWD/build/cross
 prefix=$cross_directory/$system
 job_count=${JOBS:-$(nproc)}
@@ -13,11 +14,13 @@ case $system in
   windows)
     zig_target=x86_64-windows-gnu host=x86_64-w64-mingw32 cmake_system=Windows
     openssl_options=(mingw64)
+    vector_options=(-mssse3)
     ;;
   macos)
     zig_target=aarch64-macos.13.3 host=aarch64-apple-darwin cmake_system=Darwin
     # zig has no CommonCrypto headers, so OpenSSL seeds itself from getentropy(2).
     openssl_options=(darwin64-arm64-cc -DOPENSSL_NO_APPLE_CRYPTO_RANDOM)
+    vector_options=()
     ;;
 esac
 
@@ -100,13 +103,13 @@ install_package() {
       ln -sf libprotobuf-lite.a "$prefix/lib/libprotobuf.a"
       ;;
     libisal)
-      # The portable C code, because the assembly supports neither zig nor Apple's processors.
-      # OpenSSL has a gf_mul of its own.
-      for name in ec_base ec_base_aliases; do
-        "$prefix/bin/cc" -O3 -DGF_LARGE_TABLES -Dgf_mul=isal_gf_mul -I "$2/include" \
-          -c "$2/erasure_code/$name.c" -o $name.o
+      # The portable C code makes the tables and matrices. OpenSSL has a gf_mul of its own.
+      for source in "$2/erasure_code/ec_base.c" "$repository/tools/cross/isal_vector.c"; do
+        "$prefix/bin/cc" -O3 "${vector_options[@]}" -Dgf_mul=isal_gf_mul -I "$2/include" -c "$source" \
+          -o "$(basename "$source" .c).o"
       done
-      "$prefix/bin/ar" rcs "$prefix/lib/libisal.a" ec_base*.o
+      rm -f "$prefix/lib/libisal.a"
+      "$prefix/bin/ar" rcs "$prefix/lib/libisal.a" ./*.o
       install -D -m 644 -t "$prefix/include/isa-l" "$2"/include/{erasure_code,gf_vect_mul}.h
       printf 'Name: libisal\nDescription:\nVersion: 2\nLibs: -L%s -lisal\n' "$prefix/lib" \
         > "$prefix/lib/pkgconfig/libisal.pc"
