@@ -6,12 +6,17 @@
 
 #include "common/core/condition.hpp"
 #include "common/core/semaphore.hpp"
-#include "common/core/token_bucket.hpp"
+#include "common/rpc/dial_budget.hpp"
 #include "common/rpc/forwarding_transport.hpp"
 
 namespace larkspur::sim {
 
 struct NatLimits {
+  // Returns those of a real client with --nat-entries `entry_count`, or without that option.
+  static NatLimits make_for_client(size_t entry_count = kAssumedNatEntryCount) {
+    return {compute_client_connection_count(entry_count), entry_count};
+  }
+
   size_t connection_count = 256;
   size_t dial_count_per_window = 4000;
   // The router drops dials while its table is full. The lifetime is that of Linux.
@@ -42,13 +47,18 @@ class NatLimitedTransport final : public ForwardingTransport {
   };
 
   bool has_connection(const PublicKey& key, uint8_t flow_index) const;
-  Task<Result<>> open_connection(PublicKey key, uint8_t flow_index, bool is_exempt);
+  Task<Result<>> open_connection(PublicKey key, uint8_t flow_index);
+  // Lowers the limits if the router has dropped many dials.
+  void watch_dial();
+  void forget_connections(size_t count);
   // Closes the least recently used idle connection, if there is one.
   bool close_idle_connection();
 
   EventLoop& loop_;
   NatLimits limits_;
-  TokenBucket dial_bucket_;
+  DialBudget dial_budget_;
+  DialStallMonitor dial_stalls_;
+  TimePoint next_lowering_time_;
   Semaphore dial_queue_;
   Condition call_finished_;
   std::map<PublicKey, Connection> connections_;

@@ -38,8 +38,7 @@ std::unique_ptr<sim::ClientProcess> start_client(Simulation& simulation, const J
   link.congestion_control = simulation.nodes.front().host.link.congestion_control;
   link.queue_limit = job.queue_limit;
   link.has_fair_queueing = job.has_fair_queueing;
-  const sim::NatLimits limits{std::clamp<size_t>(job.nat_entry_count / 16, 512, 4096),
-                              job.nat_entry_count};
+  const auto limits = sim::NatLimits::make_for_client(job.nat_entry_count);
   return simulation.cluster.start_client(
       simulation.cluster.add_user(link), {.max_transfer_count = limits.connection_count * 7 / 8},
       [&](NetworkContext context, const NodeIdentity&) {

@@ -30,13 +30,11 @@ NodeTotals sum_node_totals(Simulation& simulation) {
 }
 
 // Reads all chunks with a new client on a link of 1 Gbit/s, and returns the relayed share.
-double measure_read(Simulation& simulation, const char* name, sim::NatLimits limits,
-                    bool may_exceed_dial_budget) {
+double measure_read(Simulation& simulation, const char* name, sim::NatLimits limits) {
   sim::Link link = make_link(1000, 1000);
   link.congestion_control = sim::CongestionControl::kBbr;
   const auto process = simulation.cluster.start_client(
-      simulation.cluster.add_user(link), {.may_exceed_dial_budget = may_exceed_dial_budget},
-      [&](NetworkContext context, const NodeIdentity&) {
+      simulation.cluster.add_user(link), {}, [&](NetworkContext context, const NodeIdentity&) {
         return std::make_unique<sim::NatLimitedTransport>(context.loop, context.transport, limits);
       });
   auto& router = static_cast<sim::NatLimitedTransport&>(*process->transport);
@@ -79,11 +77,13 @@ void run_large_read(Simulation& simulation) {
   }
   simulation.start_network(1min);
   simulation.preload_chunks(kChunkCount);
-  measure_read(simulation, "within_dial_budget", {}, false);
-  simulation.expect_that(measure_read(simulation, "default", {}, true) < kMaxRelayedShare,
+  measure_read(simulation, "within_dial_budget", sim::NatLimits::make_for_client(4000));
+  sim::NatLimits limits = sim::NatLimits::make_for_client();
+  simulation.expect_that(measure_read(simulation, "default", limits) < kMaxRelayedShare,
                          "relays carry under 5% of a read with the default options");
-  measure_read(simulation, "small_nat_table", {.table_size = 8192, .closed_entry_lifetime = 120s},
-               true);
+  limits.table_size = 2000;
+  limits.closed_entry_lifetime = kNatEntryLifetime;
+  measure_read(simulation, "small_nat_table", limits);
 }
 
 // The reader sees 64 sections, as at full size. Smaller sections make the start cheaper.

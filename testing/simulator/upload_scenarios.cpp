@@ -62,10 +62,9 @@ Upload create_upload(Simulation& simulation, const UploadPlan& plan) {
   const sim::User user = simulation.cluster.add_user(link);
   const auto add_nat = [](NetworkContext context, const NodeIdentity&) {
     return std::make_unique<sim::NatLimitedTransport>(context.loop, context.transport,
-                                                      sim::NatLimits{512, 4000});
+                                                      sim::NatLimits::make_for_client());
   };
-  return {plan, user.host,
-          simulation.cluster.start_client(user, {.may_exceed_dial_budget = true}, add_nat)};
+  return {plan, user.host, simulation.cluster.start_client(user, {}, add_nat)};
 }
 
 Json summarize_upload(Upload& upload) {

@@ -280,8 +280,6 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
   const bool is_dial = !packet.connected_instance;
   const size_t payload_size = packet.message.payload.get_size();
   call.progress_count = std::move(packet.message.progress_count);
-  // The caller of such a dial tests is_connected before the call ends.
-  bool is_dial_watched = is_dial && packet.destination.is_dial_exempt;
   const bool is_accepted = is_dial && network_.accepts_connection(host_, call.peer.endpoint);
   const auto observed = host_.observer != nullptr && payload_size > 0
                             ? std::make_unique<RequestPacket>(packet)
@@ -301,8 +299,6 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
     const TimePoint wait_time = loop.get_time();
     co_await call.changed.wait_for(call.limit_wait(deadline - wait_time));
     call.report_progress(wait_time, upload);
-    if (call.peer_instance && std::exchange(is_dial_watched, false))
-      connections_.record_use(*call.expected_key, call.peer.endpoint, *call.peer_instance, false);
     if (idle_timeout && call.has_progressed_since(deadline - *idle_timeout)) {
       deadline = std::min(call.flow->progress_time + *idle_timeout, final_deadline);
     }

@@ -65,8 +65,8 @@ void CommandBuilder::add_global_options() {
   root_
       .add_option(
           "--nat-entries", options_.sockets.nat_entry_count,
-          "The most connections to open in any 2 minutes; beyond that, connected "
-          "nodes relay the requests (default: 4000, and more for chunks while the router keeps up)")
+          "The most connections that are open or were closed in the last 2 minutes; beyond that, "
+          "connected nodes relay the requests (default: as many as the router takes)")
       ->check(CLI::Range(kMinNatEntryCount, kMaxNatEntryCount))
       ->type_name("COUNT");
   root_.add_option("--progress", progress_, "The format of the progress on stderr")

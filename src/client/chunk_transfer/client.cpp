@@ -19,7 +19,7 @@ struct Client::Components {
         fallback_transport(peer_transport.make_context()),
         transport(
             {network_context, network_context.network, fallback_transport, network_context.records},
-            statistics, options.may_exceed_dial_budget),
+            statistics),
         context{{network_context, network_context.network, transport, network_context.records},
                 options,
                 ledger,
@@ -48,8 +48,8 @@ struct Client::Components {
   chunk_transfer::GroupLocator locator{context, finder, queue_probe};
   chunk_transfer::BeaconSource beacons{context, finder};
   chunk_transfer::CoordinatorPool coordinators{context};
-  chunk_transfer::UploadScheduler scheduler{
-      context, upload_window, [this] { return transport.get_transfer_dial_budget(); }};
+  chunk_transfer::UploadScheduler scheduler{context, upload_window,
+                                            [this] { return transport.get_dial_budget(); }};
   chunk_transfer::GroupCaller caller{context, locator, scheduler};
   chunk_transfer::Quoter quoter{context, locator, caller, beacons, coordinators};
   chunk_transfer::ChunkSender sender{context, caller, coordinators, scheduler, upload_window};

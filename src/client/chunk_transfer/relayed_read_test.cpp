@@ -125,7 +125,7 @@ TEST_F(RelayedReadTest, ALargeReadPrefersDialableHolders) {
   EXPECT_LT(transfers.undialable_target_count, kChunkCount / 10);
 }
 
-TEST_F(RelayedReadTest, TransfersDialBeyondTheDefaultBudgetInsteadOfTakingRelays) {
+TEST_F(RelayedReadTest, TransfersTakeRelaysOnlyWithASmallNatTable) {
   constexpr size_t kChunkCount = 300;
   constexpr NatLimits kLimits{.connection_count = 15, .dial_count_per_window = 90};
   save_chunks(69, kChunkCount);
@@ -133,7 +133,7 @@ TEST_F(RelayedReadTest, TransfersDialBeyondTheDefaultBudgetInsteadOfTakingRelays
   ASSERT_TRUE(read_all_chunks());
   EXPECT_GT(transfers.dialable_target_count, kChunkCount / 10);
 
-  start_reader(kLimits, {.may_exceed_dial_budget = true});
+  start_reader({.connection_count = 15, .dial_count_per_window = kAssumedNatEntryCount});
   ASSERT_TRUE(read_all_chunks());
   EXPECT_LT(transfers.dialable_target_count + transfers.undialable_target_count, kChunkCount / 20);
 }

@@ -1,7 +1,5 @@
 #include "client/chunk_transfer/relaying_transport.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "common/core/async.hpp"
@@ -25,14 +23,15 @@ struct RelayingTransport::Call : RelayedCall {
   TimePoint deadline;
 };
 
-RelayingTransport::RelayingTransport(const NetworkContext& context, ClientStatistics& statistics,
-                                     bool may_exceed_dial_budget)
+RelayingTransport::RelayingTransport(const NetworkContext& context, ClientStatistics& statistics)
     : ForwardingTransport(context.transport),
       context_(context),
       statistics_(statistics),
       relays_(context),
-      transfer_relays_(context, kMaxTransferCountPerRelay) {
-  if (may_exceed_dial_budget) overdraft_.emplace(context.loop.get_time());
+      transfer_relays_(context, kMaxTransferCountPerRelay) {}
+
+bool RelayingTransport::is_router_limiting() const {
+  return get_dial_budget() <= kControlDialBudget;
 }
 
 Task<Result<CallResult>> RelayingTransport::call(Destination destination, MethodId method,
@@ -40,11 +39,6 @@ Task<Result<CallResult>> RelayingTransport::call(Destination destination, Method
   EventLoop& loop = context_.loop;
   Call call{{std::move(destination), method, std::move(request), options},
             loop.get_time() + options.timeout};
-  if (overdraft_ && call.is_transfer() && call.destination.may_dial && call.destination.key &&
-      get_dial_budget() <= kTransferDialBudget && !is_connected(*call.destination.key) &&
-      overdraft_->try_charge_dial(loop.get_time())) {
-    co_return co_await send_beyond_dial_budget(std::move(call));
-  }
   for (int attempt = 0; attempt < kMaxAttemptCount && should_relay(call); ++attempt) {
     const RecordPtr& target = call.destination.record;
     Delivery delivery = co_await run_with_timeout(
@@ -120,20 +114,6 @@ Task<Result<CallResult>> RelayingTransport::send_directly(Call call) {
     routes_.erase(result->peer_key);
     relays_.offer_node(call.destination.record);
   }
-  co_return result;
-}
-
-Task<Result<CallResult>> RelayingTransport::send_beyond_dial_budget(Call call) {
-  Timer stall_timer(context_.loop);
-  stall_timer.schedule(DialOverdraft::kStallTimeout, [this, key = *call.destination.key] {
-    if (is_connected(key) || !overdraft_->record_stall(context_.loop.get_time())) return;
-    spdlog::warn(
-        "many new connections stall, so other nodes now relay the transfers; if the router's NAT "
-        "table is full, set --nat-entries");
-  });
-  call.destination.is_dial_exempt = true;
-  auto result = co_await send_directly(std::move(call));
-  if (result) overdraft_->record_success();
   co_return result;
 }
 

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "client/chunk_transfer/dial_overdraft.hpp"
 #include "client/chunk_transfer/peer_selector.hpp"
 #include "client/chunk_transfer/relay_set.hpp"
 #include "client/chunk_transfer/types.hpp"
@@ -18,15 +17,12 @@ namespace larkspur::chunk_transfer {
 class RelayingTransport final : public ForwardingTransport {
  public:
   // `context.transport` is the transport that dials.
-  RelayingTransport(const NetworkContext& context, ClientStatistics& statistics,
-                    bool may_exceed_dial_budget = false);
+  RelayingTransport(const NetworkContext& context, ClientStatistics& statistics);
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override;
-  // Returns get_dial_budget for a transfer, which may have the overdraft too.
-  double get_transfer_dial_budget() const {
-    return overdraft_ && !overdraft_->is_stopped(context_.loop.get_time()) ? 1 : get_dial_budget();
-  }
+  // Returns whether the limit on NAT entries makes calls take relays or wait.
+  bool is_router_limiting() const;
 
  private:
   struct Call;
@@ -41,7 +37,6 @@ class RelayingTransport final : public ForwardingTransport {
   Task<Delivery> relay_control_call(const Call& call);
   Task<Delivery> send_through(RecordPtr relay, const Call& call);
   Task<Result<CallResult>> send_directly(Call call);
-  Task<Result<CallResult>> send_beyond_dial_budget(Call call);
   const Route* find_route(const PublicKey& target) const;
   void set_route(const PublicKey& target, RecordPtr relay);
 
@@ -49,7 +44,6 @@ class RelayingTransport final : public ForwardingTransport {
   ClientStatistics& statistics_;
   RelaySet relays_;
   PeerSelector transfer_relays_;
-  std::optional<DialOverdraft> overdraft_;
   std::map<PublicKey, Route> routes_;
   TimePoint prune_time_;
 };

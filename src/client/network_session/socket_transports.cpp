@@ -3,6 +3,7 @@
 #include "client/network_session/proxy_option.hpp"
 #include "common/core/random.hpp"
 #include "common/platform/memory.hpp"
+#include "common/transport/descriptor_budget.hpp"
 #include "common/transport/threaded_transport.hpp"
 #include "common/transport/tls_transport.hpp"
 
@@ -30,10 +31,10 @@ Result<std::unique_ptr<Transport>> SocketTransports::create_transport(
 }
 
 ClientOptions SocketTransports::make_client_options() const {
-  const TransportLimits limits = make_limits();
+  TransportLimits limits = make_limits();
+  transport::fit_to_descriptor_limit(limits);
   return {.max_memory_bytes = platform::get_usable_memory_bytes() / 8,
           .max_transfer_count = limits.max_outbound_connection_count * 7 / 8,
-          .may_exceed_dial_budget = !options_.nat_entry_count && !proxy_,
           .has_proxy = proxy_ != nullptr,
           .get_rate_limit = [this](Direction direction) -> std::optional<uint64_t> {
             if (!options_.rate_schedule) return std::nullopt;
@@ -46,6 +47,18 @@ Task<Connectivity> SocketTransports::check_connectivity(const NetworkConfig& net
   const KeyPair key_pair =
       get_ed25519_scheme().derive_key_pair(SystemRandom().generate_id<KeySeed>());
   return larkspur::check_connectivity(loop_, network, make_transport_options(key_pair, network));
+}
+
+TransportLimits SocketTransports::make_limits() const {
+  // A proxy hides whether dials stall, and has few tunnels.
+  constexpr size_t kProxyTunnelCount = 512;
+  if (!proxy_ || options_.nat_entry_count)
+    return TransportLimits::make_for_client(
+        options_.nat_entry_count.value_or(kAssumedNatEntryCount));
+  TransportLimits limits = TransportLimits::make_for_client(kDefaultNatEntryCount);
+  limits.max_outbound_connection_count = limits.reserved_nat_entry_count = kProxyTunnelCount;
+  limits.max_concurrent_dial_count = kProxyTunnelCount / 2;
+  return limits;
 }
 
 TransportOptions SocketTransports::make_transport_options(const KeyPair& key_pair,

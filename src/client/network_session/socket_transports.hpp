@@ -9,7 +9,7 @@ namespace larkspur {
 struct SocketOptions {
   std::optional<IpAddress> bind_address;
   std::optional<std::string> proxy_url;  // See open_proxy.
-  // Without it, transfers may exceed kDefaultNatEntryCount for as long as their dials succeed.
+  // Without it, kAssumedNatEntryCount applies for as long as dials succeed.
   std::optional<size_t> nat_entry_count;
   RateSchedule rate_schedule;  // For the traffic with nodes.
 };
@@ -31,10 +31,7 @@ class SocketTransports final : public TransportFactory {
  private:
   SocketTransports(AsioLoop& loop, SocketOptions options, std::shared_ptr<Proxy> proxy);
 
-  TransportLimits make_limits() const {
-    return TransportLimits::make_for_client(
-        options_.nat_entry_count.value_or(kDefaultNatEntryCount));
-  }
+  TransportLimits make_limits() const;
   TransportOptions make_transport_options(const KeyPair& key_pair,
                                           const NetworkConfig& network) const;
 

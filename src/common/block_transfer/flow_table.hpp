@@ -28,15 +28,12 @@ class FlowTable {
   Lease acquire_flow(const PublicKey& peer) {
     const auto entry = transfer_counts_.try_emplace(peer).first;
     Counts& counts = entry->second;
-    const double min_budget =
-        ++lease_count_ > kMaxSeparateFlowCount ? kAmpleDialBudget : kMinDialBudget;
     const auto index =
-        static_cast<uint8_t>(transport_.get_dial_budget() < min_budget
+        static_cast<uint8_t>(transport_.get_dial_budget() < kMinDialBudget
                                  ? 0
                                  : std::ranges::min_element(counts) - counts.begin());
     ++counts[index];
     return {new uint8_t(index), [this, entry](const uint8_t* released_index) {
-              --lease_count_;
               --entry->second[*released_index];
               if (entry->second == Counts{}) transfer_counts_.erase(entry);
               delete released_index;
@@ -58,14 +55,11 @@ class FlowTable {
  private:
   using Counts = std::array<size_t, kMaxFlowCountPerPeer>;
 
-  // Beyond this many transfers, a new connection would evict one of the default 512 that is in use.
-  static constexpr size_t kMaxSeparateFlowCount = 416;
   // About what a chunk takes on a new connection, with its dial.
   static constexpr Duration kMaxPooledDuration = 1s;
 
   const Transport& transport_;
   std::map<PublicKey, Counts> transfer_counts_;
-  size_t lease_count_ = 0;
   PeerHealthTable<NodeId> slow_peers_{1024, PeerHealth({10min, 10min})};
 };
 

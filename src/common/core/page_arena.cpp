@@ -8,8 +8,8 @@ namespace larkspur {
 namespace {
 
 constexpr size_t kHugePageSize = 2 * kMiB;
-// Twice the memory limit of a client.
-constexpr size_t kPayloadArenaCapacity = kGiB;
+// Twice the memory limit of a client at 10 Gbit/s. It is only address space.
+constexpr size_t kPayloadArenaCapacity = size_t{16} * kGiB;
 constexpr size_t kMaxRetainedPayloadSize = 128 * kMiB;
 
 size_t round_up(size_t size, size_t unit) { return (size + unit - 1) / unit * unit; }

@@ -193,7 +193,8 @@ SystemResult<size_t> send_final_bytes(Socket socket, std::string_view bytes) {
   return check_count(send(socket, bytes.data(), bytes.size(), kSendFlags | kCorkFlag));
 }
 
-void enable_keepalive(Socket socket, int idle_seconds) {
+void enter_keepalive_mode(Socket socket, int idle_seconds) {
+  allow_lost_keepalives(socket, idle_seconds);
   set_option(socket, IPPROTO_TCP, kKeepaliveIdleOption, idle_seconds);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }

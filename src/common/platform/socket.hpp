@@ -52,8 +52,11 @@ SystemResult<size_t> peek_bytes(Socket socket, std::span<char> buffer);
 // As send_bytes, for a socket that is closed next. The bytes may share a packet with its end.
 SystemResult<size_t> send_final_bytes(Socket socket, std::string_view bytes);
 
-// Makes the kernel probe the peer whenever the connection has been idle for `idle_seconds`.
-void enable_keepalive(Socket socket, int idle_seconds);
+// Makes the kernel probe the peer whenever the connection has been idle for `idle_seconds`. So
+// that it repeats a lost probe, unacknowledged bytes time out later too, until
+// leave_keepalive_mode.
+void enter_keepalive_mode(Socket socket, int idle_seconds);
+void leave_keepalive_mode(Socket socket);
 
 // Makes the socket readable only once `byte_count` bytes have arrived, or it has failed or ended. A
 // system may report it earlier.

@@ -17,6 +17,8 @@ void configure_listening_socket(Socket socket);
 void configure_dialling_socket(Socket socket, const SocketAddress& peer);
 // Lets the answer to a handshake or a call carry its acknowledgement.
 void delay_acknowledgements(Socket socket);
+// Lets a connection survive lost keepalives until leave_keepalive_mode.
+void allow_lost_keepalives(Socket socket, int idle_seconds);
 
 // An option only tunes the socket, so a kernel that refuses one is not an error.
 void set_option(Socket socket, int level, int name, int value);

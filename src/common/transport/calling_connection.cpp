@@ -143,9 +143,8 @@ std::optional<Duration> CallingConnection::try_keep() {
     }
   }
   // The dialler's keepalives serve both ends, so the listener's only find a vanished peer.
-  if (!std::exchange(has_keepalives_, true))
-    platform::enable_keepalive(get_descriptor(),
-                               (own_stream_bit_ == 0 ? 1 : 4) * int{kKeepaliveInterval / 1s});
+  has_keepalives_ = true;
+  enter_keepalive_mode((own_stream_bit_ == 0 ? 1 : 4) * kKeepaliveInterval);
   // Rounding lets all kept connections share one wake-up of the process.
   return 2 * kKeepaliveInterval - context.loop.get_time().time_since_epoch() % kKeepaliveInterval;
 }

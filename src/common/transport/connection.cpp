@@ -60,6 +60,11 @@ void Connection::close_after_path_loss() {
   close({ErrorCode::kConnectionFailed, "the connection's packets no longer arrive"});
 }
 
+void Connection::enter_keepalive_mode(Duration interval) {
+  if (!std::exchange(is_in_keepalive_mode_, true))
+    platform::enter_keepalive_mode(get_descriptor(), static_cast<int>(interval / 1s));
+}
+
 Result<> Connection::start_tls() {
   RETURN_IF_ERROR(take_socket_error(socket_->get_descriptor()));
   if (role_ == TlsRole::kDialler)
@@ -284,6 +289,7 @@ size_t Connection::encrypt_item(const SendItem& item) {
 }
 
 Result<> Connection::send_ciphertext() {
+  if (std::exchange(is_in_keepalive_mode_, false)) platform::leave_keepalive_mode(get_descriptor());
   ASSIGN_OR_RETURN(const size_t size, stream_->send());
   counters_.sent_bytes += size;
   context_.statistics.sent_bytes += size;

@@ -34,9 +34,10 @@ struct ConnectionContext {
         limits(options.limits),
         proxy(options.proxy),
         tls(options.key_pair, options.network_id, options.network_parameters),
-        upload_limiter(event_loop, options.upload_rate_limit),
-        download_limiter(event_loop, options.download_rate_limit),
-        budget(options.limits) {
+        upload_limiter(event_loop, options.upload_rate_limit, options.upload_bucket),
+        download_limiter(event_loop, options.download_rate_limit, options.download_bucket),
+        budget(options.limits),
+        on_dials_stalled(options.on_dials_stalled) {
     if (limits.monitors_paths) path_monitor.emplace(loop, options.source_address);
   }
 
@@ -57,6 +58,8 @@ struct ConnectionContext {
   ContactLog contacts;
   NatTableMonitor nat_table;
   Callback on_nat_table_full = [] {};
+  DialStallMonitor dial_stalls;
+  std::function<void(size_t)> on_dials_stalled;
   TransportStatistics statistics;
   std::optional<PathMonitor> path_monitor;
   // The established inbound connections, by their peer and TlsStream::get_connection_id.
@@ -146,6 +149,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return upload_waiter_.is_linked() ||
            counters_.upload_limiter_wait_count > previous.upload_limiter_wait_count;
   }
+  // Lasts until the next send. The keepalives continue after that.
+  void enter_keepalive_mode(Duration interval);
   void record_use() { last_use_time_ = context_.loop.get_time(); }
 
  private:
@@ -187,6 +192,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<PublicKey> peer_key_;
   bool is_closed_ = false;
   bool has_lost_path_ = false;
+  bool is_in_keepalive_mode_ = false;
   TimePoint last_use_time_;
   Counters counters_;
 

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
-#include "common/rpc/dial_bucket.hpp"
 #include "common/transport/port_probe.hpp"
 
 namespace larkspur::transport {
 namespace {
 
 constexpr size_t kMaxQueuedDialCount = 2048;
+// A connection that carries a chunk now and then is idle for less than this.
+constexpr Duration kMinSurplusIdleDuration = 5s;
 
 Result<> validate_sizes(const Message& request) {
   if (request.body.size() <= kMaxBodySize && request.payload.get_size() <= kMaxPayloadSize) {
@@ -31,13 +32,16 @@ ConnectionPool::ConnectionPool(ConnectionContext& context, std::optional<IpAddre
 }
 
 void ConnectionPool::apply_limits() {
-  if (const auto limit = context_.limits.max_dial_count_per_window) {
-    const double used_share = 1 - std::max(get_dial_budget(), 0.0);
-    dial_bucket_ = make_dial_bucket(*limit, context_.loop.get_time());
-    dial_bucket_->remove_tokens(used_share * dial_bucket_->get_capacity(),
-                                context_.loop.get_time());
+  if (const auto limit = context_.limits.nat_entry_count) {
+    const size_t reserved_count = context_.limits.reserved_nat_entry_count;
+    if (!dial_budget_) dial_budget_.emplace(*limit, reserved_count);
+    dial_budget_->set_limits(*limit, reserved_count);
   }
   close_surplus_connections(dialled_connections_, context_.limits.max_outbound_connection_count);
+}
+
+void ConnectionPool::exhaust_dial_budget() {
+  if (dial_budget_) dial_budget_->exhaust(context_.loop.get_time());
 }
 
 Task<Result<CallResult>> ConnectionPool::call(Destination destination, MethodId method,
@@ -95,15 +99,19 @@ bool ConnectionPool::is_acknowledged(const PublicKey& key) const {
 }
 
 double ConnectionPool::get_dial_budget() const {
-  if (!dial_bucket_) return 1;
-  return compute_dial_budget(*dial_bucket_, queued_connections_.size(), context_.loop.get_time());
+  if (!dial_budget_) return 1;
+  return dial_budget_->get_share(queued_connections_.size(), context_.loop.get_time());
 }
 
 bool ConnectionPool::try_charge_dial() {
   const TimePoint time = context_.loop.get_time();
-  if (dial_bucket_ && dial_bucket_->count_tokens(time) < 1) return false;
-  if (dial_bucket_) dial_bucket_->remove_tokens(1, time);
+  if (get_dial_delay() > 0s) return false;
+  if (dial_budget_) dial_budget_->charge_dial(time);
   return true;
+}
+
+Duration ConnectionPool::get_dial_delay() const {
+  return dial_budget_ ? dial_budget_->get_delay(context_.loop.get_time()) : 0s;
 }
 
 void ConnectionPool::disconnect(const PublicKey& key) {
@@ -148,13 +156,12 @@ ConnectionPool::CallerPointer ConnectionPool::find_reusable_connection(
 Task<Result<bool>> ConnectionPool::check_port(const Destination& destination, Duration timeout) {
   const TimePoint start_time = context_.loop.get_time();
   const CallerPointer connection = find_reusable_connection(destination, 0);
-  if (!connection || !destination.may_dial || context_.proxy ||
-      (dial_bucket_ && dial_bucket_->count_tokens(start_time) < 1)) {
+  if (!connection || !destination.may_dial || context_.proxy || get_dial_delay() > 0s) {
     co_return false;
   }
   const auto exchange = connection->begin_port_check();
   if (!exchange) co_return false;
-  if (dial_bucket_) dial_bucket_->remove_tokens(1, start_time);
+  if (dial_budget_) dial_budget_->charge_dial(start_time);
   TransportStatistics& statistics = context_.statistics;
   ++statistics.dial_count;
   ++statistics.port_check_count;
@@ -198,9 +205,7 @@ Result<ConnectionPool::CallerPointer> ConnectionPool::find_or_queue_connection(
       [this](OutboundConnection& changed) { handle_change(changed); });
   if (!is_fresh) current_connections_[index_key] = connection;
   if (is_fresh && !is_primary) connection->retire();
-  queued_connections_.insert(
-      destination.is_dial_exempt ? queued_connections_.begin() : queued_connections_.end(),
-      connection);
+  queued_connections_.push_back(connection);
   schedule_dials(0s);
   return connection;
 }
@@ -224,8 +229,16 @@ void ConnectionPool::handle_change(OutboundConnection& connection) {
     std::erase(dialling_connections_, &connection);
   if (connection.is_closed()) {
     const auto is_same = [&](const ConnectionPointer& other) { return other.get() == &connection; };
-    std::erase_if(current_connections_, [&](const auto& entry) { return is_same(entry.second); });
-    if (std::erase_if(dialled_connections_, is_same) == 0) queued_connections_.remove_if(is_same);
+    const Destination& destination = connection.get_destination();
+    for (auto entry = current_connections_.lower_bound({destination.key, destination.endpoint, 0});
+         entry != current_connections_.end() && std::get<0>(entry->first) == destination.key;) {
+      entry = is_same(entry->second) ? current_connections_.erase(entry) : std::next(entry);
+    }
+    if (std::erase_if(dialled_connections_, is_same) == 0) {
+      queued_connections_.remove_if(is_same);
+    } else if (dial_budget_) {
+      dial_budget_->record_close(context_.loop.get_time());
+    }
   }
   if (!queued_connections_.empty()) schedule_dials(0s);
 }
@@ -236,13 +249,9 @@ void ConnectionPool::schedule_dials(Duration delay) {
 
 void ConnectionPool::start_dials() {
   while (!queued_connections_.empty()) {
-    const TimePoint time = context_.loop.get_time();
-    const bool is_charged =
-        dial_bucket_ && !queued_connections_.front()->get_destination().is_dial_exempt;
-    const Duration delay = is_charged ? dial_bucket_->get_delay(1, time) : 0s;
-    if (delay > 0s) return schedule_dials(delay);
+    if (const Duration delay = get_dial_delay(); delay > 0s) return schedule_dials(delay);
     if (!make_room_for_dial()) return;
-    if (is_charged) dial_bucket_->remove_tokens(1, time);
+    if (dial_budget_) dial_budget_->record_open(context_.loop.get_time());
     const ConnectionPointer connection =
         dialled_connections_.emplace_back(queued_connections_.front());
     queued_connections_.pop_front();
@@ -254,17 +263,21 @@ void ConnectionPool::start_dials() {
 bool ConnectionPool::make_room_for_dial() {
   const bool needs_dial_slot =
       dialling_connections_.size() >= context_.limits.max_concurrent_dial_count;
-  if (!needs_dial_slot &&
-      dialled_connections_.size() < context_.limits.max_outbound_connection_count) {
+  const bool has_room = !needs_dial_slot &&
+                        dialled_connections_.size() < context_.limits.max_outbound_connection_count;
+  if (has_room && dialled_connections_.size() < context_.limits.preferred_outbound_connection_count)
     return true;
-  }
   // A dial whose calls were cancelled continues, for later calls, only while its slot is free.
   OutboundConnection* evicted =
       find_least_recently_used(dialled_connections_, [&](const OutboundConnection& connection) {
         return connection.is_idle() && (!needs_dial_slot || connection.is_dialling());
       });
-  if (evicted != nullptr) evicted->close({ErrorCode::kConnectionFailed, "evicted"});
-  return evicted != nullptr;
+  if (evicted == nullptr || (has_room && context_.loop.get_time() - evicted->get_last_use_time() <
+                                             kMinSurplusIdleDuration)) {
+    return has_room;
+  }
+  evicted->close({ErrorCode::kConnectionFailed, "evicted"});
+  return true;
 }
 
 }  // namespace larkspur::transport

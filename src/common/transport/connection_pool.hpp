@@ -29,6 +29,7 @@ class ConnectionPool {
 
   // Is called after a change of ConnectionContext::limits.
   void apply_limits();
+  void exhaust_dial_budget();
   const CallingConnection* find_open_connection(const PublicKey& key) const;
   // Charges the dial budget for a dial that bypasses the queue, unless it would have to wait.
   bool try_charge_dial();
@@ -47,6 +48,7 @@ class ConnectionPool {
                                                  const CallOptions& options);
   void handle_change(OutboundConnection& connection);
   void make_current(OutboundConnection& connection);
+  Duration get_dial_delay() const;
   void schedule_dials(Duration delay);
   void start_dials();
   // Closes an idle connection if a bound requires that. Returns whether a dial may start.
@@ -55,7 +57,7 @@ class ConnectionPool {
   ConnectionContext& context_;
   std::optional<IpAddress> source_address_;
   ConnectionObserver observer_;
-  std::optional<TokenBucket> dial_bucket_;
+  std::optional<DialBudget> dial_budget_;
   // Each connection is in one of these two lists.
   std::list<ConnectionPointer> queued_connections_;
   std::vector<ConnectionPointer> dialled_connections_;

@@ -291,23 +291,23 @@ TEST_F(ConnectionPoolTest, EvictsLeastRecentlyUsedIdleConnection) {
 TEST_F(ConnectionPoolTest, BoundsDialRate) {
   const Peer server = start_peer();
   // One dial at once, then one every 40 s.
-  const Peer client = start_peer({.limits{.max_dial_count_per_window = 4}});
+  const Peer client = start_peer({.limits{.nat_entry_count = 4}});
   ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
   EXPECT_THAT(
       call(client, server.destination, kEcho, {}, {.timeout = 50ms, .use_fresh_connection = true}),
       fails_with(ErrorCode::kBusy, "dial limits"));
 }
 
-TEST_F(ConnectionPoolTest, AnExemptDialPassesThoseThatWaitForTheBudget) {
-  const Peer first = start_peer();
-  const Peer second = start_peer();
-  Peer third = start_peer();
-  const Peer client = start_peer({.limits{.max_dial_count_per_window = 1}});
-  ASSERT_THAT(call(client, first.destination, kEcho), succeeds());
-  const auto waiting = start_call(client, second.destination, kEcho);
-  third.destination.is_dial_exempt = true;
-  EXPECT_THAT(call(client, third.destination, kEcho), succeeds());
-  EXPECT_FALSE(waiting.is_done());
+TEST_F(ConnectionPoolTest, ReservedConnectionsDoNotWaitForTheDialBudget) {
+  const Peer server = start_peer();
+  const Peer client = start_peer({.limits{.preferred_outbound_connection_count = 2,
+                                          .nat_entry_count = 16,
+                                          .reserved_nat_entry_count = 8}});
+  for (uint8_t index = 0; index < 8; ++index)
+    ASSERT_THAT(call(client, server.destination, kEcho, {}, {.flow_index = index}), succeeds());
+  EXPECT_EQ(client->get_dial_budget(), 1);
+  // None has been idle for long enough to make room.
+  EXPECT_EQ(client->get_statistics().connection_count, 8);
 }
 
 TEST_F(ConnectionPoolTest, ClosesIdleConnectionOnly) {

@@ -1,5 +1,7 @@
 #include "common/transport/outbound_connection.hpp"
 
+#include "common/rpc/error_class.hpp"
+
 namespace larkspur::transport {
 namespace {
 
@@ -39,11 +41,12 @@ void OutboundConnection::start_dial(std::optional<IpAddress> source_address) {
   const Result<Endpoint> endpoint = proxy ? proxy->get_endpoint() : destination_.endpoint;
   if (!endpoint) return close(endpoint.error());
   const Result<int> descriptor = open_dialling_socket(*endpoint, source_address);
-  if (descriptor) {
-    open(*descriptor, TlsRole::kDialler);
-  } else {
-    close(descriptor.error());
-  }
+  if (!descriptor) return close(descriptor.error());
+  open(*descriptor, TlsRole::kDialler);
+  if (proxy) return;
+  dial_id_ = context.dial_stalls.record_dial(*dial_time_, context.statistics.received_bytes);
+  const std::optional<size_t> used_entry_count = context.dial_stalls.take_detection();
+  if (used_entry_count && context.on_dials_stalled) context.on_dials_stalled(*used_entry_count);
 }
 
 void OutboundConnection::watch_tunnel() {
@@ -76,6 +79,7 @@ Result<> OutboundConnection::on_established() {
   }
   timer_.cancel();
   handshake_end_time_ = get_context().loop.get_time();
+  if (dial_id_) get_context().dial_stalls.record_answer(*dial_id_);
   const uint32_t lost_syn_count = get_counters().lost_syn_count;
   const NatTableMonitor::Dial dial{
       *dial_time_, lost_syn_count > 0,
@@ -122,8 +126,22 @@ void OutboundConnection::on_stream_ended() {
 
 void OutboundConnection::on_closed(const Error& error) {
   timer_.cancel();
+  if (dial_id_ && !get_peer_key()) record_failed_dial(error);
   CallingConnection::on_closed(error);
   observer_(*this);
+}
+
+void OutboundConnection::record_failed_dial(const Error& error) {
+  ConnectionContext& context = get_context();
+  const TimePoint now = context.loop.get_time();
+  if (is_unroutable_error(error)) {
+    // A carrier-grade NAT whose ports are used up may answer with ICMP instead of dropping a SYN.
+    const bool is_receiving =
+        context.dial_stalls.is_receiving(now, context.limits.handshake_timeout);
+    if (context.nat_table.record_timeout(now, is_receiving)) context.on_nat_table_full();
+  } else if (get_counters().received_bytes > 0 || is_refusal(error)) {
+    context.dial_stalls.record_answer(*dial_id_);
+  }
 }
 
 CallPhase OutboundConnection::get_timeout_phase(Duration timeout) const {

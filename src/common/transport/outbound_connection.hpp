@@ -33,6 +33,7 @@ class OutboundConnection final : public CallingConnection {
   void on_stream_ended() override;
   Error describe_timeout(Duration timeout) const override;
 
+  void record_failed_dial(const Error& error);
   void watch_tunnel();
   void schedule_idle_check(Duration remaining_time);
   CallPhase get_timeout_phase(Duration timeout) const;
@@ -43,6 +44,7 @@ class OutboundConnection final : public CallingConnection {
   bool expects_requests_ = false;
   Observer observer_;
   std::optional<TimePoint> dial_time_;
+  std::optional<DialStallMonitor::DialId> dial_id_;
   TimePoint handshake_end_time_;
   // The handshake timeout, and later the idle timeout.
   Timer timer_;

@@ -121,7 +121,7 @@ TEST_F(PunchedPoolTest, ClosesAnIdleConnectionAtTheLimit) {
 }
 
 TEST_F(PunchedPoolTest, AFailedPunchCountsAsAContactAndTowardTheDialBudget) {
-  const Peer peer = start_relayed_peer({.max_dial_count_per_window = 8});
+  const Peer peer = start_relayed_peer({.nat_entry_count = 8});
   const HolePunch punch =
       make_punch({IpAddress::from_v4(0x7f000002), bridge.get_endpoint().port}, caller, false);
   EXPECT_THAT(loop.run_task(peer->punch_hole(punch)), fails_with(ErrorCode::kConnectionFailed, ""));

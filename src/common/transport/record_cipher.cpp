@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <array>
 #include <utility>
 
 #include "common/core/check.hpp"
@@ -9,7 +10,6 @@
 namespace larkspur::transport {
 namespace {
 
-constexpr uint16_t kKeySize = 16;
 constexpr uint16_t kIvSize = 12;
 constexpr size_t kTagSize = 16;
 static_assert(kRecordOverheadSize == kRecordHeaderSize + sizeof(ContentType) + kTagSize);
@@ -47,8 +47,8 @@ Result<size_t> parse_record_size(std::string_view bytes) {
   return make_error(ErrorCode::kProtocolError, "TLS failed (invalid record header)");
 }
 
-RecordCipher::RecordCipher(const Digest& traffic_secret)
-    : secret_(traffic_secret), cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+RecordCipher::RecordCipher(const Digest& traffic_secret, CipherSuite suite)
+    : suite_(suite), secret_(traffic_secret), cipher_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
   install_key();
 }
 
@@ -60,11 +60,14 @@ void RecordCipher::update_key() {
 }
 
 void RecordCipher::install_key() {
-  static const EVP_CIPHER* const kAlgorithm = EVP_CIPHER_fetch(nullptr, "AES-128-GCM", nullptr);
-  Digest key = expand_label(secret_, "key", kKeySize);
-  check_invariant(cipher_ && EVP_EncryptInit_ex2(cipher_.get(), kAlgorithm, key.bytes.data(),
+  static const std::array<const EVP_CIPHER*, 2> kAlgorithms = {
+      EVP_CIPHER_fetch(nullptr, "AES-128-GCM", nullptr),
+      EVP_CIPHER_fetch(nullptr, "ChaCha20-Poly1305", nullptr)};
+  const EVP_CIPHER* const algorithm = kAlgorithms.at(std::to_underlying(suite_));
+  Digest key = expand_label(secret_, "key", EVP_CIPHER_get_key_length(algorithm));
+  check_invariant(cipher_ && EVP_EncryptInit_ex2(cipher_.get(), algorithm, key.bytes.data(),
                                                  nullptr, nullptr) == 1,
-                  "OpenSSL accepts an AES-GCM key");
+                  "OpenSSL accepts a traffic key");
   OPENSSL_cleanse(key.bytes.data(), Digest::kSize);
   iv_ = expand_label(secret_, "iv", kIvSize);
   record_count_ = 0;

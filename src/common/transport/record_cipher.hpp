@@ -17,6 +17,8 @@ inline constexpr size_t kMaxRecordSize = kRecordHeaderSize + kMaxRecordContentSi
 
 enum class ContentType : char { kAlert = 21, kHandshake = 22, kApplicationData = 23 };
 
+enum class CipherSuite : uint8_t { kAes128Gcm, kChaCha20Poly1305 };
+
 struct RecordContent {
   ContentType type;
   std::string_view bytes;
@@ -26,11 +28,11 @@ struct RecordContent {
 // whole header. Fails above kMaxRecordSize.
 Result<size_t> parse_record_size(std::string_view bytes);
 
-// The record protection of RFC 8446 section 5 with TLS_AES_128_GCM_SHA256, for one direction of a
+// The record protection of RFC 8446 section 5, for one direction of a
 // connection. libssl would copy each byte twice, and allocate a buffer for each call.
 class RecordCipher {
  public:
-  explicit RecordCipher(const Digest& traffic_secret);
+  explicit RecordCipher(const Digest& traffic_secret, CipherSuite suite = CipherSuite::kAes128Gcm);
   RecordCipher(const RecordCipher&) = delete;
   RecordCipher& operator=(const RecordCipher&) = delete;
   ~RecordCipher();
@@ -50,6 +52,7 @@ class RecordCipher {
   // Sets the next record's nonce and additional data.
   bool begin_record(const char* header, bool is_encryption);
 
+  CipherSuite suite_;
   Digest secret_;
   Digest iv_;  // Only its first bytes are used.
   uint64_t record_count_ = 0;

@@ -9,6 +9,7 @@ namespace {
 
 // Bounds the work of one accept_socket call.
 constexpr int kMaxSkippedConnectionCount = 64;
+constexpr std::string_view kRefusalMessage = "connection refused";
 
 Endpoint to_endpoint(const platform::SocketAddress& address) {
   return {{address.address}, address.port};
@@ -92,11 +93,12 @@ bool is_unroutable(std::error_code error) {
                     address_family_not_supported, invalid_argument, permission_denied});
 }
 
+bool is_refusal(const Error& error) { return error.message == kRefusalMessage; }
+
 std::unexpected<Error> make_socket_error(std::error_code error) {
   using enum std::errc;
-  if (error == connection_refused) {
-    return make_error(ErrorCode::kConnectionFailed, "connection refused");
-  }
+  if (error == connection_refused)
+    return make_error(ErrorCode::kConnectionFailed, "{}", kRefusalMessage);
   if (error == timed_out) return make_error(ErrorCode::kTimeout, "connection timed out");
   const std::string text = error.message();
   if (is_unroutable(error)) return make_unroutable_error(text);

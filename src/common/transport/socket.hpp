@@ -41,6 +41,8 @@ Result<> validate_source_address(const IpAddress& address);
 bool is_loopback(const IpAddress& address);
 // Returns whether a dial failed for lack of a route or of a local address.
 bool is_unroutable(std::error_code error);
+// Returns whether make_socket_error made `error` for a refused dial.
+bool is_refusal(const Error& error);
 // Converts the error of a connect, send or receive to one of the errors of Transport::call.
 std::unexpected<Error> make_socket_error(std::error_code error);
 

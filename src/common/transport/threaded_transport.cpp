@@ -1,10 +1,13 @@
 #include "common/transport/threaded_transport.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <unordered_map>
 
 #include "common/core/check.hpp"
 #include "common/transport/descriptor_budget.hpp"
 #include "common/transport/host_lookup.hpp"
+#include "common/transport/rate_limiter.hpp"
 #include "common/transport/transport_thread.hpp"
 
 namespace larkspur {
@@ -12,13 +15,56 @@ namespace {
 
 using transport::TransportThread;
 
-constexpr size_t kThreadCount = 2;
+constexpr size_t kMinThreadCount = 2;
+constexpr size_t kMaxThreadCount = 8;
+// Peers differ in their connections, so a smaller share of the limits would bind on some threads.
+constexpr size_t kMinConnectionCountPerThread = 256;
+constexpr Duration kNatBackoffDuration = 1h;
+
+size_t compute_thread_count(const TransportLimits& limits) {
+  const size_t count =
+      std::min<size_t>(std::thread::hardware_concurrency() / 2,
+                       limits.max_outbound_connection_count / kMinConnectionCountPerThread);
+  return std::clamp(count, kMinThreadCount, kMaxThreadCount);
+}
+
+TransportLimits divide_limits(TransportLimits limits, size_t share_count) {
+  transport::fit_to_descriptor_limit(limits);
+  const auto divide = [&](size_t& limit) { limit = std::max<size_t>(limit / share_count, 1); };
+  divide(limits.max_outbound_connection_count);
+  divide(limits.preferred_outbound_connection_count);
+  divide(limits.max_concurrent_dial_count);
+  divide(limits.max_punched_connection_count);
+  if (limits.nat_entry_count) divide(*limits.nat_entry_count);
+  limits.reserved_nat_entry_count /= share_count;
+  return limits;
+}
 
 class TransportPool final : public ThreadedTransport {
  public:
-  TransportPool(AsioLoop& loop, std::shared_ptr<Proxy> proxy,
-                std::vector<std::unique_ptr<TransportThread>> threads)
-      : resolver_(loop, std::move(proxy)), threads_(std::move(threads)) {}
+  TransportPool(AsioLoop& loop, const TransportOptions& options)
+      : loop_(loop),
+        resolver_(loop, options.proxy),
+        configured_limits_(options.limits),
+        nat_entry_count_(options.limits.nat_entry_count) {}
+
+  Result<> start_threads(TransportOptions options) {
+    const size_t thread_count = compute_thread_count(options.limits);
+    options.limits = divide_limits(options.limits, thread_count);
+    options.upload_bucket = std::make_shared<RateBucket>();
+    options.download_bucket = std::make_shared<RateBucket>();
+    options.on_dials_stalled = [this, thread_count,
+                                is_alive = std::weak_ptr(is_alive_)](size_t count) {
+      loop_.post([this, is_alive, used_count = count * thread_count] {
+        if (!is_alive.expired()) lower_nat_limits(used_count);
+      });
+    };
+    threads_.resize(thread_count);
+    for (auto& thread : threads_) {
+      ASSIGN_OR_RETURN(thread, TransportThread::start(loop_, options));
+    }
+    return {};
+  }
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override {
@@ -85,6 +131,25 @@ class TransportPool final : public ThreadedTransport {
   }
 
  private:
+  void lower_nat_limits(size_t used_count) {
+    // Each thread reports the same full table, which stays full for the lifetime of its entries.
+    if (!nat_entry_count_ || loop_.get_time() < next_lowering_time_) return;
+    const std::optional<size_t> entry_count = lower_nat_entry_count(*nat_entry_count_, used_count);
+    if (!entry_count) return;
+    spdlog::warn(
+        "most new connections stall, so the router's NAT table seems to be full; using "
+        "--nat-entries {} for an hour. To prevent this, set --nat-entries",
+        *entry_count);
+    next_lowering_time_ = loop_.get_time() + kNatEntryLifetime;
+    set_limits(TransportLimits::make_for_client(*entry_count));
+    nat_timer_.schedule(kNatBackoffDuration, [this] { set_limits(configured_limits_); });
+  }
+
+  void set_limits(const TransportLimits& limits) {
+    nat_entry_count_ = limits.nat_entry_count;
+    for (const auto& thread : threads_) thread->set_limits(divide_limits(limits, threads_.size()));
+  }
+
   // In turns, because a hash of the key can put all nodes of a small network on one thread.
   TransportThread& assign_thread(const PublicKey& key) {
     const size_t next_index = thread_indexes_.size() % threads_.size();
@@ -98,35 +163,26 @@ class TransportPool final : public ThreadedTransport {
     return nullptr;
   }
 
+  AsioLoop& loop_;
   transport::HostResolver resolver_;
+  TransportLimits configured_limits_;
+  std::optional<size_t> nat_entry_count_;
+  TimePoint next_lowering_time_;
+  Timer nat_timer_{loop_};
+  std::shared_ptr<const bool> is_alive_ = std::make_shared<const bool>(true);
   std::vector<std::unique_ptr<TransportThread>> threads_;
   // Has an entry for each node that was ever called.
   std::unordered_map<PublicKey, size_t> thread_indexes_;
 };
-
-void divide_limits(TransportLimits& limits, size_t share_count) {
-  const auto divide = [&](size_t& limit) { limit = std::max<size_t>(limit / share_count, 1); };
-  divide(limits.max_outbound_connection_count);
-  divide(limits.max_concurrent_dial_count);
-  divide(limits.max_punched_connection_count);
-  if (limits.max_dial_count_per_window) divide(*limits.max_dial_count_per_window);
-}
 
 }  // namespace
 
 Result<std::unique_ptr<ThreadedTransport>> create_threaded_transport(AsioLoop& loop,
                                                                      TransportOptions options) {
   check_invariant(!options.listen_endpoint, "a threaded transport does not listen");
-  // A divided rate limit would not be reached while one of the threads is idle.
-  const bool is_rate_limited =
-      options.upload_rate_limit || options.download_rate_limit || options.rate_schedule;
-  std::vector<std::unique_ptr<TransportThread>> threads(is_rate_limited ? 1 : kThreadCount);
-  transport::fit_to_descriptor_limit(options.limits);
-  divide_limits(options.limits, threads.size());
-  for (auto& thread : threads) {
-    ASSIGN_OR_RETURN(thread, TransportThread::start(loop, options));
-  }
-  return std::make_unique<TransportPool>(loop, options.proxy, std::move(threads));
+  auto pool = std::make_unique<TransportPool>(loop, options);
+  RETURN_IF_ERROR(pool->start_threads(std::move(options)));
+  return pool;
 }
 
 }  // namespace larkspur

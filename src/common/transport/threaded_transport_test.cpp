@@ -65,11 +65,29 @@ TEST_F(ThreadedTransportTest, ReportsOpenedAndClosedConnections) {
 
 TEST_F(ThreadedTransportTest, TheDialBudgetRecoversWhileIdle) {
   const Peer server = start_peer();
-  const auto client = create_client({.max_dial_count_per_window = 80});
+  const auto client = create_client({.nat_entry_count = 80});
   auto hanging_call = client->call(server.destination, kHang, {}, make_options(1h));
   hanging_call.start();
   ASSERT_TRUE(wait_until([&] { return client->get_dial_budget() < 1; }));
   EXPECT_TRUE(wait_until([&] { return client->get_dial_budget() == 1; }));
+}
+
+TEST_F(ThreadedTransportTest, AllThreadsShareTheRateLimit) {
+  constexpr uint64_t kRate = 4 * kMiB;
+  const std::vector<Peer> servers = start_servers(4);
+  const auto client =
+      create_threaded_transport(loop, {.key_pair = generate_key_pair(), .upload_rate_limit = kRate})
+          .value();
+  const TimePoint start_time = loop.get_time();
+  std::vector<Task<Result<CallResult>>> calls;
+  for (const Peer& server : servers) {
+    calls.push_back(
+        client->call(server.destination, kEcho, {"", generate_payload(kMiB)}, make_options()));
+  }
+  for (const auto& result : loop.run_task(gather(loop, std::move(calls))))
+    ASSERT_THAT(result, succeeds());
+  // A tenth of a second is the burst.
+  EXPECT_GT(loop.get_time() - start_time, 850ms);
 }
 
 TEST_F(ThreadedTransportTest, TheConnectionLimitHoldsOverAllThreads) {

@@ -43,17 +43,23 @@ void store_traffic_secret(const SSL* session, const char* line) {
 }
 
 // Sets everything that the handshake needs, because openssl.cnf can change each default.
-void configure_context(SSL_CTX* context) {
+void configure_context(SSL_CTX* context, bool has_aes_instructions) {
+  const char* const suites = has_aes_instructions
+                                 ? "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256"
+                                 : "TLS_CHACHA20_POLY1305_SHA256:TLS_AES_128_GCM_SHA256";
   const bool is_configured = context != nullptr &&
                              SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                              SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
-                             SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+                             SSL_CTX_set_ciphersuites(context, suites) == 1 &&
                              SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
                              SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
                              SSL_CTX_set1_client_sigalgs_list(context, "ed25519") == 1;
   check_invariant(is_configured, "OpenSSL supports TLS 1.3 with Ed25519");
   SSL_CTX_set_security_level(context, kSecurityLevel);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  // ChaCha20 is selected if either side lists it first, since AES in software is several times
+  // slower.
+  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // Resumption would save little, and would skip the proof of the key.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
@@ -77,7 +83,7 @@ std::string_view get_selected_protocol(const SSL* session) {
 
 TlsContext::TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
                        const NetworkParameters& parameters,
-                       std::span<const std::string_view> protocol_names)
+                       std::span<const std::string_view> protocol_names, bool has_aes_instructions)
     : parameters_(parameters),
       // A label of a host name has at most 63 characters.
       network_name_(network_id.to_hex().insert(NetworkId::kSize, ".")),
@@ -88,7 +94,7 @@ TlsContext::TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
       context_(SSL_CTX_new_ex(get_tls_library_context(), nullptr, TLS_method()), SSL_CTX_free) {
   for (const std::string& name : protocol_names_)
     protocol_list_ += static_cast<char>(name.size()) + name;
-  configure_context(context_.get());
+  configure_context(context_.get(), has_aes_instructions);
   install_key(context_.get(), key_pair);
   SSL_CTX_set_tlsext_servername_callback(context_.get(), check_server_name);
   SSL_CTX_set_tlsext_servername_arg(context_.get(), this);

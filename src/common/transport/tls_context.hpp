@@ -11,6 +11,7 @@
 
 #include "common/core/hash.hpp"
 #include "common/core/signature.hpp"
+#include "common/platform/processor.hpp"
 #include "common/protocol/network_config.hpp"
 
 namespace larkspur::transport {
@@ -38,7 +39,8 @@ class TlsContext {
  public:
   TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
              const NetworkParameters& parameters,
-             std::span<const std::string_view> protocol_names = kProtocolNames);
+             std::span<const std::string_view> protocol_names = kProtocolNames,
+             bool has_aes_instructions = platform::has_aes_instructions());
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
 

@@ -28,6 +28,7 @@ struct AlgorithmFilter {
 constexpr auto kForwardedAlgorithms = std::to_array<AlgorithmFilter>({
     {OSSL_OP_DIGEST, "SHA2-256"},
     {OSSL_OP_CIPHER, "AES-128-GCM"},
+    {OSSL_OP_CIPHER, "ChaCha20-Poly1305"},
     {OSSL_OP_MAC, "HMAC"},
     {OSSL_OP_KDF, "TLS13-KDF"},
     {OSSL_OP_RAND, "CTR-DRBG"},

@@ -84,8 +84,11 @@ void TlsStream::finish_handshake() {
 
   check_invariant(secrets_.dialler && secrets_.listener, "OpenSSL reports the traffic secrets");
   const bool is_listener = SSL_is_server(session.get()) == 1;
-  send_cipher_.emplace(is_listener ? *secrets_.listener : *secrets_.dialler);
-  receive_cipher_.emplace(is_listener ? *secrets_.dialler : *secrets_.listener);
+  const bool is_chacha = SSL_CIPHER_get_id(SSL_get_current_cipher(session.get())) ==
+                         TLS1_3_CK_CHACHA20_POLY1305_SHA256;
+  const CipherSuite suite = is_chacha ? CipherSuite::kChaCha20Poly1305 : CipherSuite::kAes128Gcm;
+  send_cipher_.emplace(is_listener ? *secrets_.listener : *secrets_.dialler, suite);
+  receive_cipher_.emplace(is_listener ? *secrets_.dialler : *secrets_.listener, suite);
   for (Digest* secret : {&*secrets_.dialler, &*secrets_.listener})
     OPENSSL_cleanse(secret->bytes.data(), Digest::kSize);
 }

@@ -145,6 +145,39 @@ TEST_F(PlainPeerTest, ExchangesRecordsOfAnySizeAndSplitWithLibssl) {
   }
 }
 
+TEST_F(PlainPeerTest, UsesChaChaOnlyIfEitherSideLacksAesInstructions) {
+  const KeyPair key_pair = get_ed25519_scheme().derive_key_pair({});
+  const TlsContext with_aes(key_pair, {}, {}, kProtocolNames, true);
+  const TlsContext without_aes(key_pair, {}, {}, kProtocolNames, false);
+  for (const TlsContext* dialler : {&with_aes, &without_aes}) {
+    for (const TlsContext* listener : {&with_aes, &without_aes}) {
+      stream.emplace(*dialler, *buffers, descriptors[0], TlsRole::kDialler);
+      peer = listener->create_session(TlsRole::kListener);
+      SSL_set_fd(peer.get(), descriptors[1]);
+      ASSERT_TRUE(run_handshake());
+      EXPECT_STREQ(SSL_get_cipher_name(peer.get()), dialler == &with_aes && listener == &with_aes
+                                                        ? "TLS_AES_128_GCM_SHA256"
+                                                        : "TLS_CHACHA20_POLY1305_SHA256");
+      EXPECT_EQ(deliver_ciphertext(encrypt_as_peer("frames")), "frames");
+      stream->encrypt("k");
+      ASSERT_TRUE(stream->send());
+      char byte = 0;
+      EXPECT_EQ(SSL_read(peer.get(), &byte, 1), 1);
+    }
+  }
+  stream.reset();
+}
+
+TEST_F(PlainPeerTest, ASideWithoutAesInstructionsAcceptsAPeerWithOnlyAes) {
+  const TlsContext without_aes(get_ed25519_scheme().derive_key_pair({}), {}, {}, kProtocolNames,
+                               false);
+  stream.emplace(without_aes, *buffers, descriptors[0], TlsRole::kDialler);
+  SSL_set_ciphersuites(peer.get(), "TLS_AES_128_GCM_SHA256");
+  ASSERT_TRUE(run_handshake());
+  EXPECT_EQ(deliver_ciphertext(encrypt_as_peer("frames")), "frames");
+  stream.reset();
+}
+
 TEST_F(PlainPeerTest, RejectsAModifiedRecord) {
   ASSERT_TRUE(run_handshake());
   std::string record = encrypt_as_peer("frames");

@@ -25,7 +25,7 @@ class SocketTransport final : public TlsTransport {
         punched_pool_(context_, pool_, options.on_punched_connection_changed) {
     if (listening_descriptor) listener_.emplace(context_, *listening_descriptor);
     if (options.rate_schedule) follow_schedule(options.rate_schedule);
-    if (listener_ && options.limits.max_dial_count_per_window) {
+    if (listener_ && options.limits.nat_entry_count) {
       context_.on_nat_table_full = [this] {
         nat_timer_.schedule(0s, [this] { lower_nat_limits(); });
       };
@@ -86,6 +86,15 @@ class SocketTransport final : public TlsTransport {
     context_.download_limiter.set_rate(download_rate);
   }
 
+  void set_limits(const TransportLimits& limits) override {
+    const bool is_table_full =
+        !listener_ && limits.nat_entry_count < context_.limits.nat_entry_count;
+    context_.limits = limits;
+    pool_.apply_limits();
+    if (is_table_full) pool_.exhaust_dial_budget();
+    if (listener_) listener_->apply_limits();
+  }
+
   void follow_parameters(const NetworkParameters& parameters) override {
     context_.tls.follow_parameters(parameters);
   }
@@ -99,8 +108,8 @@ class SocketTransport final : public TlsTransport {
  private:
   void lower_nat_limits() {
     TransportLimits limits = context_.limits;
-    const size_t entry_count = std::clamp<size_t>(*limits.max_dial_count_per_window / 2,
-                                                  kMinNatEntryCount, kSmallNatEntryCount);
+    const size_t entry_count =
+        std::clamp<size_t>(*limits.nat_entry_count / 2, kMinNatEntryCount, kSmallNatEntryCount);
     spdlog::warn(
         "the router drops new connections, so its NAT table seems to be full; using nat_entries = "
         "{} for a day. To prevent this, set nat_entries",
@@ -108,12 +117,6 @@ class SocketTransport final : public TlsTransport {
     limits.limit_nat_entries(entry_count);
     set_limits(limits);
     nat_timer_.schedule(kNatBackoffDuration, [this] { set_limits(configured_limits_); });
-  }
-
-  void set_limits(const TransportLimits& limits) {
-    context_.limits = limits;
-    pool_.apply_limits();
-    listener_->apply_limits();
   }
 
   void follow_schedule(const RateSchedule& schedule) {

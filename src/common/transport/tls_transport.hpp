@@ -21,6 +21,9 @@ class TlsTransport : public Transport {
   // Replaces the limits of TransportOptions. Both are bytes per second. While either is 0, the
   // transport is offline: it has no connections, and calls fail with kConnectionFailed.
   virtual void set_rate_limits(uint64_t upload_rate, uint64_t download_rate) = 0;
+  // Replaces the limits of TransportOptions, and closes idle connections beyond them. A client that
+  // gets fewer NAT entries has filled its table, so its dial budget then starts empty.
+  virtual void set_limits(const TransportLimits& limits) = 0;
   // Takes the oldest allowed protocol version from `parameters`, which outlive the transport and
   // change only on its loop. A connection of an older version ends when it next receives bytes.
   virtual void follow_parameters(const NetworkParameters& parameters) = 0;

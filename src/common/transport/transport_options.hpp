@@ -10,17 +10,18 @@
 #include "common/core/time.hpp"
 #include "common/protocol/network_config.hpp"
 #include "common/protocol/types.hpp"
+#include "common/rpc/dial_budget.hpp"
 
 namespace larkspur {
 
-// What a home router can spare for one client or node.
+// What a home router can spare for one node.
 inline constexpr size_t kDefaultNatEntryCount = 4000;
 inline constexpr int kMinNatEntryCount = 200;
 inline constexpr int kMaxNatEntryCount = 1'000'000;
 
 // The bounds of one TlsTransport. The defaults are those of a storage node.
 struct TransportLimits {
-  static TransportLimits make_for_client(size_t nat_entry_count = kDefaultNatEntryCount);
+  static TransportLimits make_for_client(size_t nat_entry_count = kAssumedNatEntryCount);
   static TransportLimits make_for_node(size_t nat_entry_count = kDefaultNatEntryCount);
   static TransportLimits make_for_ledger();
   // Lowers a node's limits to what `entry_count` NAT entries permit.
@@ -29,6 +30,8 @@ struct TransportLimits {
   // At either bound the least recently used idle connection is closed.
   size_t max_outbound_connection_count = 640;
   size_t max_inbound_connection_count = 1000;
+  // Above this many outbound connections, a dial closes one that has been idle for some seconds.
+  size_t preferred_outbound_connection_count = 1024;
   // With more connections than this, in both directions, none outlasts the idle timeout.
   size_t max_kept_connection_count = 1000;
   // At this bound new connections wait in the kernel, until a handshake ends or is 2 s old. After
@@ -36,8 +39,9 @@ struct TransportLimits {
   size_t max_inbound_handshake_count = 128;
   size_t max_concurrent_dial_count = 128;
   size_t max_punched_connection_count = 32;
-  // Dials in any 120 s, the time for which a NAT router remembers a closed connection.
-  std::optional<size_t> max_dial_count_per_window;
+  // The arguments of the DialBudget. Without the first, dials are not paced.
+  std::optional<size_t> nat_entry_count;
+  size_t reserved_nat_entry_count = 0;
 
   // Inbound requests, and the bytes of their bodies, inline payloads and unsent response bodies,
   // over all connections. One key gets at most a quarter of each. Requests past a bound are
@@ -66,6 +70,7 @@ struct TransportLimits {
 using ConnectionObserver = std::function<void(const PublicKey& key, bool is_connected)>;
 
 class Proxy;
+class RateBucket;
 
 // In bytes per second.
 struct RateLimits {
@@ -90,22 +95,25 @@ struct TransportOptions {
   std::optional<uint64_t> upload_rate_limit;
   std::optional<uint64_t> download_rate_limit;
   RateSchedule rate_schedule;  // If set, it replaces those two each second.
+  // Transports on several threads share a limit through these. Null is a bucket of its own.
+  std::shared_ptr<RateBucket> upload_bucket;
+  std::shared_ptr<RateBucket> download_bucket;
   TransportLimits limits;
+  // Receives the result of DialStallMonitor::take_detection.
+  std::function<void(size_t used_entry_count)> on_dials_stalled;
   ConnectionObserver on_connection_changed;
   ConnectionObserver on_punched_connection_changed;  // For Transport::is_punched.
 };
 
 inline TransportLimits TransportLimits::make_for_client(size_t nat_entry_count) {
-  // A client that never needs relays has a connection for each chunk in flight, and slow nodes hold
-  // those for seconds.
-  const size_t connection_count =
-      std::min(nat_entry_count / 2, std::clamp<size_t>(nat_entry_count / 16, 512, 4096));
+  const size_t connection_count = compute_client_connection_count(nat_entry_count);
   return {.max_outbound_connection_count = connection_count,
           .max_inbound_connection_count = 0,
           .max_inbound_handshake_count = 0,
           .max_concurrent_dial_count = connection_count / 2,
-          .max_punched_connection_count = connection_count / 2,
-          .max_dial_count_per_window = nat_entry_count,
+          .max_punched_connection_count = connection_count / 4,
+          .nat_entry_count = nat_entry_count,
+          .reserved_nat_entry_count = connection_count,
           .monitors_paths = true};
 }
 
@@ -116,7 +124,7 @@ inline TransportLimits TransportLimits::make_for_node(size_t nat_entry_count) {
 }
 
 inline void TransportLimits::limit_nat_entries(size_t entry_count) {
-  max_dial_count_per_window = entry_count;
+  nat_entry_count = entry_count;
   // Open connections get a quarter of the entries in each direction, and closed ones the rest.
   for (size_t* count : {&max_outbound_connection_count, &max_inbound_connection_count,
                         &max_kept_connection_count, &max_concurrent_dial_count}) {

@@ -90,6 +90,10 @@ void TransportThread::set_parameters(const NetworkParameters& parameters) {
   loop_.post([this, parameters] { transport_->follow_parameters(parameters_ = parameters); });
 }
 
+void TransportThread::set_limits(const TransportLimits& limits) {
+  loop_.post([this, limits] { transport_->set_limits(limits); });
+}
+
 void TransportThread::run_loop() {
   Timer refresh_timer(loop_);
   while (!is_stopped_) {

@@ -29,6 +29,7 @@ class TransportThread {
   void disconnect(const PublicKey& key);
   TransportStatistics get_statistics() const;
   void set_parameters(const NetworkParameters& parameters);
+  void set_limits(const TransportLimits& limits);
 
  private:
   struct PendingCall;

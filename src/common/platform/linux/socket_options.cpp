@@ -41,9 +41,11 @@ void limit_segment_size(Socket socket, const SocketAddress& peer) {
   set_option(socket, IPPROTO_TCP, TCP_MAXSEG, kMaxPacketSize - header_size);
 }
 
-// The fields that the kernel lacks are zero.
+// The fields that the kernel lacks are zero, except the peer's window, which Linux reports
+// since 5.4.
 tcp_info get_tcp_info(Socket socket) {
   tcp_info info{};
+  info.tcpi_snd_wnd = UINT32_MAX;
   socklen_t size = sizeof(info);
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info;
@@ -59,10 +61,24 @@ void set_unsent_watermark(Socket socket, size_t size, size_t& current_size) {
 Socket create_socket(int family) {
   const Socket created = socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (created < 0) return created;
-  set_option(created, IPPROTO_TCP, TCP_USER_TIMEOUT, kAcknowledgementTimeoutSeconds * 1000);
+  leave_keepalive_mode(created);
   // BBR keeps its rate on lossy links. A kernel that does not permit it keeps its default.
   setsockopt(created, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
   return created;
+}
+
+// TCP_USER_TIMEOUT replaces the count of keepalives, and runs from the last received packet. Its
+// usual value would therefore reset the connection after one lost probe.
+void allow_lost_keepalives(Socket socket, int idle_seconds) {
+  constexpr int kProbeIntervalSeconds = 10;
+  constexpr int kProbeCount = 6;
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kProbeIntervalSeconds);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
+             (idle_seconds + (kProbeCount * kProbeIntervalSeconds)) * 1000);
+}
+
+void leave_keepalive_mode(Socket socket) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kAcknowledgementTimeoutSeconds * 1000);
 }
 
 bool has_bbr() {

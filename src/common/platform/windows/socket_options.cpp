@@ -89,6 +89,11 @@ void configure_listening_socket(Socket socket) {
 // Windows itself detects a path that drops large packets.
 void configure_dialling_socket(Socket /*socket*/, const SocketAddress& /*peer*/) {}
 
+// The timeout for acknowledgements does not apply to keepalives here.
+void allow_lost_keepalives(Socket /*socket*/, int /*idle_seconds*/) {}
+
+void leave_keepalive_mode(Socket /*socket*/) {}
+
 // That is the default.
 void delay_acknowledgements(Socket /*socket*/) {}
 
