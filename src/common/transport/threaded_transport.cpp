@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "common/core/check.hpp"
+#include "common/platform/process.hpp"
 #include "common/transport/descriptor_budget.hpp"
 #include "common/transport/host_lookup.hpp"
 #include "common/transport/rate_limiter.hpp"
@@ -21,9 +22,10 @@ constexpr size_t kMaxThreadCount = 8;
 constexpr size_t kMinConnectionCountPerThread = 256;
 constexpr Duration kNatBackoffDuration = 1h;
 
-size_t compute_thread_count(const TransportLimits& limits) {
+size_t compute_thread_count(TransportLimits limits) {
+  transport::fit_to_descriptor_limit(limits);
   const size_t count =
-      std::min<size_t>(std::thread::hardware_concurrency() / 2,
+      std::min<size_t>(platform::count_usable_cores() / 2,
                        limits.max_outbound_connection_count / kMinConnectionCountPerThread);
   return std::clamp(count, kMinThreadCount, kMaxThreadCount);
 }

@@ -80,6 +80,7 @@ TEST_F(ThreadedTransportTest, AllThreadsShareTheRateLimit) {
           .value();
   const TimePoint start_time = loop.get_time();
   std::vector<Task<Result<CallResult>>> calls;
+  calls.reserve(servers.size());
   for (const Peer& server : servers) {
     calls.push_back(
         client->call(server.destination, kEcho, {"", generate_payload(kMiB)}, make_options()));
