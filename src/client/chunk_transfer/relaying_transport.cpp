@@ -30,10 +30,6 @@ RelayingTransport::RelayingTransport(const NetworkContext& context, ClientStatis
       relays_(context),
       transfer_relays_(context, kMaxTransferCountPerRelay) {}
 
-bool RelayingTransport::is_router_limiting() const {
-  return get_dial_budget() <= kControlDialBudget;
-}
-
 Task<Result<CallResult>> RelayingTransport::call(Destination destination, MethodId method,
                                                  Message request, CallOptions options) {
   EventLoop& loop = context_.loop;

@@ -21,8 +21,6 @@ class RelayingTransport final : public ForwardingTransport {
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override;
-  // Returns whether the limit on NAT entries makes calls take relays or wait.
-  bool is_router_limiting() const;
 
  private:
   struct Call;
