@@ -111,7 +111,7 @@ def test_pinned_clip_plays_by_name_without_nodes_and_ledger(tmp_path, team):
 
     with (
         mount_link(client, "Film", mount, *team),
-        serve_link(client, tmp_path, "Film", *team) as site,
+        serve_link(client, tmp_path, "Film", "--local-names", *team) as site,
     ):
         assert (mount / "day1/A/clip.mov").read_bytes() == pinned
         assert list_names(mount / "day1/B") == ["clip.mov"]
@@ -139,7 +139,7 @@ def test_pins_of_several_versions_play_offline_after_a_move(tmp_path):
     for path in client.home.glob("cache/*/[0-9][0-9]/*"):
         if path.suffix != ".pinned":
             path.unlink()
-    options = ["--names"] if IS_WINDOWS_CLIENT else []
+    options = ["--names"] if IS_WINDOWS_CLIENT else ["--local-names"]
     with serve_link(client, tmp_path, "Film", *options) as site:
         for name, content in expected.items():
             assert site.send_request(f"/day1/{name}/clip.mov")[2] == content
@@ -153,7 +153,7 @@ def test_project_follows_an_addition_and_its_link_does_not(client, tmp_path):
     with (
         mount_link(client, "Film", by_name),
         mount_link(client, link, by_link),
-        serve_link(client, tmp_path, "Film") as site,
+        serve_link(client, tmp_path, "Film", "--local-names") as site,
     ):
         assert not (by_name / "day1/B").exists()
         assert site.send_request("/day1/B/clip.mov")[0] == 404
@@ -184,11 +184,11 @@ def test_open_file_keeps_its_bytes_while_another_takes_its_name(client, tmp_path
         assert open_file.read() == first[1000:]
 
 
-@pytest.mark.skipif(IS_WINDOWS_CLIENT, reason="only Linux serves names by default")
+@pytest.mark.skipif(IS_WINDOWS_CLIENT, reason="only Linux has --local-names")
 def test_gateway_reveals_no_link_and_shares_no_name_by_default(client, tmp_path):
     add_card(client, tmp_path / "A", 1000)
     link = client.run_command("ls")["entries"][0]["link"]
-    with serve_link(client, tmp_path, "Film") as site:
+    with serve_link(client, tmp_path, "Film", "--local-names") as site:
         for path, status in (("", 301), ("/day1/", 200), ("/absent", 404)):
             response = site.send_request(path, Accept="text/html,application/xhtml+xml")
             assert response[0] == status
@@ -214,7 +214,10 @@ def test_cache_that_hangs_delays_reads_once(client, tmp_path):
     second_clip = add_card(client, tmp_path / "B", 12 * MIB)
     with mount_drive(tmp_path / "share") as drive:
         client.run_command("pin", "Film/day1/A", "--cache-dir", drive.mount_point)
-        with serve_link(client, tmp_path, "Film") as site, drive.suspend_requests():
+        with (
+            serve_link(client, tmp_path, "Film", "--local-names") as site,
+            drive.suspend_requests(),
+        ):
             start_time = time.monotonic()
             assert site.send_request("/day1/A/clip.mov")[2] == first_clip
             assert site.send_request("/day1/B/clip.mov")[2] == second_clip
@@ -248,7 +251,7 @@ def test_gateway_starts_without_cache_that_hangs(client, tmp_path):
     expected = add_card(client, tmp_path / "A", MIB)
     with mount_drive(tmp_path / "share") as drive, drive.suspend_requests():
         options = ("--listen", "127.0.0.1:0", "--cache-dir", drive.mount_point, "--progress=none")
-        command = client.build_command("gateway", *options)
+        command = client.build_command("gateway", "--local-names", *options)
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
             try:
                 assert "does not answer" in process.stderr.readline()
@@ -262,7 +265,7 @@ def test_gateway_starts_without_cache_that_hangs(client, tmp_path):
 @needs_fuse
 def test_gateway_serves_names_to_other_users_only_on_request(client, tmp_path):
     add_card(client, tmp_path / "A", 1000)
-    for options, expected_status in (((), b"403"), (("--names",), b"200")):
+    for options, expected_status in ((("--local-names",), b"403"), (("--names",), b"200")):
         with serve_link(client, tmp_path, "Film", *options) as site:
             command = ["curl", "--noproxy", "*", "-so", os.devnull, "-w", "%{http_code}"]
             url = site.get_url("day1/A/clip.mov")
@@ -280,7 +283,7 @@ def test_reader_follows_project_of_team_until_removal(devnet, client, tmp_path):
     mount = tmp_path / "mount"
     with (
         mount_link(reader, "Film", mount, "--team=Crew"),
-        serve_link(reader, tmp_path, "Film", "--team=Crew") as site,
+        serve_link(reader, tmp_path, "Film", "--local-names", "--team=Crew") as site,
     ):
         expected = add_card(client, tmp_path / "B", 1000, "--team=Crew")
         wait_until(lambda: list_names(mount / "day1") == ["A", "B"], 30, "the mount has B")

@@ -62,6 +62,17 @@ def test_double_click_undoes_one_edit(client, pages):
     assert list_paths(client) == ["Day02/A002/clip.mov"]
 
 
+def test_undo_keeps_card_apart_from_later_one_and_names_it(client, pages, tmp_path):
+    client.run_command("rm", "Film/Day02/A002")
+    card = write_clips(tmp_path / "later/A002", "other.mov")
+    client.run_command("put", card, "--into", "Film/Day02")
+    pages.press_button("Film")
+    pages.find_visible("//*[@id = 'undo-edit']").click()
+    pages.accept_alert()
+    pages.wait_for_text("it is now 'Day02/A002 (2)'")
+    assert {"Day02/A002/other.mov", "Day02/A002 (2)/clip.mov"} <= set(list_paths(client))
+
+
 def test_concurrent_requests_undo_one_edit(client, pages):
     client.run_command("rm", "Film/Day01")
     link = client.run_command("rm", "Film/Day02")["link"]

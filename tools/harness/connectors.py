@@ -64,9 +64,15 @@ def run_mount(
 
 
 def start_gateway(
-    stack: ExitStack, client: Client, log_path: Path, retry_duration: str = "5s", *options: str
+    stack: ExitStack,
+    client: Client,
+    log_path: Path,
+    retry_duration: str = "5s",
+    *options: str,
+    serves_names: bool = True,
 ) -> str:
-    """Returns the address of a gateway that serves the names of the client's home."""
+    """Returns the address of a gateway, which by default serves the names of the client's home."""
+    options += ("--local-names",) if serves_names else ()
     options += ("--listen", "127.0.0.1:0", "--retry-for", retry_duration)
     stack.enter_context(run_server(client.build_command("gateway", *options), log_path))
     addresses = wait_until(lambda: re.findall("http://([^/]+)/", log_path.read_text()), 30, "start")

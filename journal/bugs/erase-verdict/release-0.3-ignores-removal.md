@@ -23,3 +23,5 @@ project's later links once more. If only the marker survives a restore, both ear
 (`test_earlier_release_verifies_on_full_nodes_after_removal`).
 
 **Tests:** `tests/faults/client/test_release_0_3_denies_verdict_of_removed_card.py`, `EditTest.RemovalMarkerAloneForgetsNoProject`.
+
+**Later:** Release 0.5.0 writes no markers, and these tests are [replaced](../../measurements/changed-tests-0.5.0/projects.md).

@@ -19,3 +19,5 @@ The expected failure is `tests/faults/connectors/test_tunnel_gets_no_names.py`.
 
 **Undone attempt:** For half an hour, the gateway served names only with a new option. That passed the test, but broke the documented default, editors' saved addresses and the tests of stored data of 0.4.0,
 and whoever passed the option had the same hole.
+
+**Final fix:** Release 0.5.0 makes the safe behavior the default after all: without an option, a gateway does not open the account. `--local-names` is the earlier default, and its documentation says that a tunnel passes it.

@@ -16,3 +16,6 @@ The thief has the same two things, so whatever readmits the one admits the other
 
 **Tests:** `TeamRecoveryTest.EarlierKitOpensNoLaterRoster` is expected to fail. `MemberWhoseThiefHasRotatedFirstRegainsTeam`, `tests/faults/client/test_assigned_key_opens_team_of_two_owners.py`
 and `test_unfunded_team_removes_member_after_rotations` hold what the attempt broke.
+
+**Reviewed for 0.5.0, by reading:** Sealing to the current key cannot be the default yet. A client of f9b22bd3 opens only a box for the first key, so it would lose its teams during a rolling upgrade, and an owner's earlier client would seal to that key again.
+It would also stop neither party of the symptom, if that party is active: an owner learns the current key from the ledger, which can name the thief's. What works today is to remove the member, and to add a new account.

@@ -91,8 +91,9 @@ class Account {
   // The same, or nullopt if `upload` was the source of an unfinished upload.
   Task<Result<std::optional<wire::CatalogEntry>>> forget_upload(Job& job, std::string upload);
 
-  // These three pay only for the changed directories. Earlier links stay as they are.
-  //
+  // It pays only for the changed directories. Earlier links stay as they are. The next three are
+  // its kinds, without an operation key.
+  Task<Result<EditOutcome>> edit_project(Job& job, ProjectEdit edit);
   // If `destination` is a directory or ends with a slash, `source` moves into it. Nothing is
   // replaced.
   Task<Result<EditOutcome>> move_entry(Job& job, std::string source, std::string destination);

@@ -11,7 +11,7 @@ class ChangedClientTest : public TeamTest {
 
   wire::CatalogEntry fetch_entry(Account& account, const std::string& name = "Film") {
     EXPECT_TRUE(is_success(run_as(account, &Account::resolve_location, name)));
-    return account.get_catalog().get_index().find_name(name).value().value();
+    return account.get_catalog().get_snapshot().get_index().find_name(name).value().value();
   }
 
   Result<> append_ciphertext(Member& member, const std::string& ciphertext) {

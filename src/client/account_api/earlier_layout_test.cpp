@@ -59,7 +59,7 @@ class EarlierLayoutTest : public OffloadTest {
   LinkPath write_legacy_upload(const std::optional<std::string>& project_path) {
     const auto job = laptop.account->create_job();
     Catalog& catalog = laptop.account->get_catalog();
-    world.run_task(catalog.synchronize(*job)).value();
+    world.run_task(catalog.load_snapshot(*job)).value();
     const Source source{
         card,
         "A001",
@@ -69,7 +69,8 @@ class EarlierLayoutTest : public OffloadTest {
     const auto summary = std::make_shared<UploadSummary>();
     LinkPath location = world.run_task(upload_source(*job, source, destination, summary)).value();
     // The link's first entry then lacks the mark of the present release.
-    wire::CatalogEntry entry = catalog.get_index().get_first_entries().at(location.link.to_text());
+    wire::CatalogEntry entry =
+        catalog.get_snapshot().get_index().get_first_entries().at(location.link.to_text());
     entry.set_revision(entry.revision() - 1);
     append_entry(entry);
     return location;

@@ -14,18 +14,20 @@ using OptionalChange = Result<std::optional<TreeChange>>;
 constexpr size_t kMaxMovePathSize = 600;
 
 struct ProjectPath {
-  wire::CatalogEntry project;
+  ProjectId project_id;
+  std::string project_name;
   std::string path;
 };
 
 Task<Result<ProjectPath>> resolve_project_path(Job& job, Catalog& catalog, std::string text) {
-  CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_in_catalog(job, catalog, text));
-  CO_RETURN_IF_ERROR(co_await catalog.wait_for_link(job, location.link.to_text(), 0s));
-  const auto project = catalog.get_index().find_link(location.link.to_text());
+  CO_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot,
+                      co_await load_decided_snapshot(job, catalog, location.link));
+  const auto project = snapshot.get_index().find_link(location.link.to_text());
   if (!project)
     co_return make_error(ErrorCode::kNotFound, "the link is not in this account's catalog");
-  co_return ProjectPath{*project, location.path};
+  co_return ProjectPath{snapshot.get_index().get_project_id(*project), project->name(),
+                        location.path};
 }
 
 Task<OptionalChange> apply_move(TreeEditor& editor, Link root, std::vector<std::string> path,
@@ -43,9 +45,9 @@ Task<OptionalChange> apply_move(TreeEditor& editor, Link root, std::vector<std::
   co_return TreeChange{find_common_path(edit.path(), edit.new_path()), edit};
 }
 
-Task<OptionalChange> compute_move(std::string source, std::string destination,
-                                  const wire::CatalogEntry& project, TreeEditor& editor) {
-  CO_ASSIGN_OR_RETURN(const Link root, Link::from_text(project.link()));
+Task<OptionalChange> compute_move(std::string source, std::string destination, CommitBase base) {
+  TreeEditor& editor = base.editor;
+  CO_ASSIGN_OR_RETURN(const Link root, Link::from_text(base.project.link()));
   CO_ASSIGN_OR_RETURN(auto path, co_await resolve_stored_names(editor.get_reader(), root, source));
   CO_ASSIGN_OR_RETURN(auto new_path,
                       co_await resolve_stored_names(editor.get_reader(), root, destination));
@@ -67,8 +69,9 @@ Task<Result<>> check_same_entry(ArchiveReader& reader, Link seen_root, Link root
 }
 
 Task<OptionalChange> compute_removal(std::string typed_path, std::optional<Link> seen_root,
-                                     const wire::CatalogEntry& project, TreeEditor& editor) {
-  CO_ASSIGN_OR_RETURN(const Link root, Link::from_text(project.link()));
+                                     CommitBase base) {
+  TreeEditor& editor = base.editor;
+  CO_ASSIGN_OR_RETURN(const Link root, Link::from_text(base.project.link()));
   CO_ASSIGN_OR_RETURN(const auto path,
                       co_await resolve_stored_names(editor.get_reader(), root, typed_path));
   if (seen_root && *seen_root != root)
@@ -122,8 +125,8 @@ Task<OptionalChange> revert_move(TreeEditor& editor, Link root, std::vector<std:
   co_return TreeChange{find_common_path(edit.path(), join_path(old_path)), edit};
 }
 
-Task<OptionalChange> compute_undo(const CatalogIndex& index, const wire::CatalogEntry& project,
-                                  TreeEditor& editor) {
+Task<OptionalChange> compute_undo(CommitBase base) {
+  const auto& [index, project, editor] = base;
   const std::vector<wire::CatalogEntry> entries = list_edits(index, project.link());
   if (entries.empty()) {
     co_return make_error(ErrorCode::kNotFound, "'{}' has no move or removal to undo",
@@ -144,8 +147,11 @@ Task<OptionalChange> compute_undo(const CatalogIndex& index, const wire::Catalog
     CO_ASSIGN_OR_RETURN(change, co_await revert_move(editor, root, moved_names, old_names));
     CO_RETURN_IF_ERROR(co_await remove_new_directories(editor, before, moved_names));
   } else {
-    CO_ASSIGN_OR_RETURN(const std::string numbered_path,
-                        co_await restore_removed_entries(editor, before, after, old_names));
+    CO_ASSIGN_OR_RETURN(
+        const std::string numbered_path,
+        co_await restore_removed_entries(
+            editor, before, after, old_names,
+            split_path(find_restored_path(index, project.link(), entries.front()))));
     change->edit->set_new_path(numbered_path.substr(0, kMaxMovePathSize / 2));
     change->edit->set_kind(wire::CatalogEdit::KIND_RESTORATION);
   }
@@ -153,62 +159,77 @@ Task<OptionalChange> compute_undo(const CatalogIndex& index, const wire::Catalog
   co_return change;
 }
 
-}  // namespace
-
-Task<Result<EditOutcome>> Account::move_entry(Job& job, std::string source,
-                                              std::string destination) {
-  CO_ASSIGN_OR_RETURN(const auto from, co_await resolve_project_path(job, get_catalog(), source));
+Task<Result<ProjectCommit>> prepare_move(Job& job, Catalog& catalog, ProjectPath from,
+                                         std::string destination) {
   if (split_path(from.path).empty()) {
     co_return make_error(
         ErrorCode::kInvalidArgument,
         "expected NAME/PATH; `larkspur rename` changes the name of a whole upload");
   }
-  CO_ASSIGN_OR_RETURN(const auto to,
-                      co_await resolve_project_path(job, get_catalog(), destination));
-  const auto project = get_catalog().get_index().find_link(from.project.link());
-  if (!project || project->link() != to.project.link()) {
+  CO_ASSIGN_OR_RETURN(const auto to, co_await resolve_project_path(job, catalog, destination));
+  if (!catalog.get_snapshot().get_index().is_same_project(from.project_id, to.project_id)) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "a move stays within one project, but the paths are in '{}' and '{}'",
-                         from.project.name(), to.project.name());
+                         from.project_name, to.project_name);
   }
-  co_return co_await commit_project(
-      job, get_catalog(), job.get_reader(),
-      {to.project,
-       std::bind_front(compute_move, from.path, to.path),
-       {},
-       fmt::format("mv {} {}{}", from.path.size(), from.path, to.path)});
+  co_return ProjectCommit{
+      .project = to.project_id,
+      .change_tree = std::bind_front(compute_move, from.path, to.path),
+      .command = fmt::format("mv {} {}{}", from.path.size(), from.path, to.path)};
 }
 
-Task<Result<EditOutcome>> Account::remove_entry(Job& job, std::string location) {
-  CO_ASSIGN_OR_RETURN(const auto target,
-                      co_await resolve_project_path(job, get_catalog(), location));
+Result<ProjectCommit> prepare_removal(const ProjectPath& target, const std::string& location) {
   if (split_path(target.path).empty()) {
-    co_return make_error(
+    return make_error(
         ErrorCode::kInvalidArgument,
         "expected NAME/PATH; `larkspur forget` removes a whole upload from the catalog");
   }
   std::optional<Link> seen_root;
   if (const auto given = parse_pasted_link(location)) seen_root = given->link;
-  co_return co_await commit_project(job, get_catalog(), job.get_reader(),
-                                    {target.project,
-                                     std::bind_front(compute_removal, target.path, seen_root),
-                                     {},
-                                     "rm " + target.path});
+  return ProjectCommit{.project = target.project_id,
+                       .change_tree = std::bind_front(compute_removal, target.path, seen_root),
+                       .command = "rm " + target.path};
+}
+
+Result<ProjectCommit> prepare_undo(const ProjectPath& target) {
+  if (!split_path(target.path).empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an undo reverts the project's latest edit, so it takes no path '{}'",
+                      target.path);
+  }
+  return ProjectCommit{
+      .project = target.project_id, .change_tree = compute_undo, .command = "undo"};
+}
+
+Task<Result<ProjectCommit>> prepare_edit(Job& job, Catalog& catalog, const ProjectEdit& edit) {
+  CO_RETURN_IF_ERROR(co_await catalog.load_snapshot(job));
+  CO_ASSIGN_OR_RETURN(const auto target,
+                      co_await resolve_project_path(job, catalog, edit.location));
+  if (edit.kind == ProjectEdit::Kind::kMove)
+    co_return co_await prepare_move(job, catalog, target, edit.destination);
+  co_return edit.kind == ProjectEdit::Kind::kRemoval ? prepare_removal(target, edit.location)
+                                                     : prepare_undo(target);
+}
+
+}  // namespace
+
+Task<Result<EditOutcome>> Account::edit_project(Job& job, ProjectEdit edit) {
+  CO_ASSIGN_OR_RETURN(ProjectCommit commit, co_await prepare_edit(job, get_catalog(), edit));
+  commit.operation_key = edit.operation_key;
+  co_return co_await commit_project(job, get_catalog(), job.get_reader(), std::move(commit));
+}
+
+Task<Result<EditOutcome>> Account::move_entry(Job& job, std::string source,
+                                              std::string destination) {
+  return edit_project(job, {ProjectEdit::Kind::kMove, std::move(source), std::move(destination)});
+}
+
+Task<Result<EditOutcome>> Account::remove_entry(Job& job, std::string location) {
+  return edit_project(job, {ProjectEdit::Kind::kRemoval, std::move(location)});
 }
 
 Task<Result<EditOutcome>> Account::undo_edit(Job& job, std::string upload) {
-  CO_ASSIGN_OR_RETURN(const auto target, co_await resolve_project_path(job, get_catalog(), upload));
-  if (!split_path(target.path).empty()) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "an undo reverts the project's latest edit, so it takes no path '{}'",
-                         target.path);
-  }
-  co_return co_await commit_project(
-      job, get_catalog(), job.get_reader(),
-      {target.project,
-       std::bind_front(compute_undo, std::cref(get_catalog().get_index())),
-       {},
-       "undo"});
+  return edit_project(job, {ProjectEdit::Kind::kUndo, std::move(upload)});
 }
 
 }  // namespace larkspur

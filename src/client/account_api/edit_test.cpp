@@ -1,6 +1,8 @@
 #include "client/account_api/team_fixture.hpp"
 #include "client/catalog/edit_history.hpp"
 #include "client/source_upload/project_commit.hpp"
+#include "client/source_upload/unreported_edits.hpp"
+#include "client/verify/listed_files.hpp"
 
 namespace larkspur {
 namespace {
@@ -105,6 +107,87 @@ TEST_F(EditTest, UnansweredRemovalRepeatedForLaterCardFailsOnce) {
   EXPECT_EQ(get_outcome_name(remove_entry("Film/A")), "not_found");
 }
 
+TEST_F(EditTest, EditWithOperationKeyTakesEffectOnceInAllHomes) {
+  add_card("A", 1, "Film");
+  const ProjectEdit removal{
+      .kind = ProjectEdit::Kind::kRemoval, .location = "Film/A", .operation_key = "first"};
+  ASSERT_TRUE(is_success(run_job(laptop, &Account::edit_project, removal)));
+  add_card("A", 2, "Film");
+  Computer desktop(world, kit);
+  for (Computer* computer : {&laptop, &desktop})
+    EXPECT_EQ(run_job(*computer, &Account::edit_project, removal).value().paid_amount, Amount());
+  EXPECT_THAT(list_paths("Film"), ElementsAre("A/CLIPS/clip.mov"));
+
+  add_card("A", 3, "Other");
+  ProjectEdit other = removal;
+  other.location = "Other/A";
+  EXPECT_EQ(get_outcome_name(run_job(laptop, &Account::edit_project, other)), "already_exists");
+  other.operation_key = "second";
+  EXPECT_TRUE(is_success(run_job(laptop, &Account::edit_project, other)));
+}
+
+TEST_F(EditTest, UnreportedUndoOfEarlierReleaseIsNotMadeAgain) {
+  for (const char* name : {"A", "B"}) {
+    add_card(name, name[0], "Film");
+    ASSERT_TRUE(remove_entry(std::string("Film/") + name));
+  }
+  const UnreportedEdit row{undo_edit().value().project.link(), {}, {}, "undo"};
+  ASSERT_TRUE(world.run_task(add_unreported_edit(laptop.account->create_job()->get_state(), row)));
+  ASSERT_TRUE(is_success(undo_edit()));
+  EXPECT_THAT(list_paths("Film"), ElementsAre("B/CLIPS/clip.mov"));
+}
+
+TEST_F(EditTest, RepeatedPutFindsItsCardAfterMoveAndRename) {
+  const PutOptions options{.paths = {write_card("A", 1)}, .project_path = "Film/Day1"};
+  laptop.transports.faults.lost_append_answer_count = 1'000'000;
+  ASSERT_FALSE(put_sources(laptop, options).result);
+  laptop.transports.faults = {};
+  laptop.open_account();
+  Computer desktop(world, kit);
+  ASSERT_TRUE(run_job(desktop, &Account::move_entry, "Film/Day1", "Film/Day2"));
+  ASSERT_TRUE(run_job(desktop, &Account::rename_upload, "Film", "Movie"));
+  ASSERT_TRUE(is_success(put_sources(laptop, options).result));
+  EXPECT_THAT(list_names(laptop), ElementsAre("Movie"));
+  EXPECT_THAT(list_paths("Movie"), ElementsAre("Day2/A/CLIPS/clip.mov"));
+  EXPECT_THAT(list_uploads(laptop).unfinished, testing::IsEmpty());
+}
+
+TEST_F(EditTest, RepeatedPutListsItsCardAgainAfterRemoval) {
+  const PutOptions options{.paths = {write_card("A", 1)}, .project_path = "Film"};
+  laptop.transports.faults.lost_append_answer_count = 1'000'000;
+  ASSERT_FALSE(put_sources(laptop, options).result);
+  laptop.transports.faults = {};
+  ASSERT_TRUE(remove_entry("Film/A"));
+  ASSERT_TRUE(is_success(put_sources(laptop, options).result));
+  EXPECT_THAT(list_paths("Film"), ElementsAre("A/CLIPS/clip.mov"));
+}
+
+TEST_F(EditTest, SnapshotKeepsItsStateAfterLaterOperation) {
+  add_card("A", 1, "Film");
+  const CatalogSnapshot snapshot = laptop.account->get_catalog().get_snapshot();
+  ASSERT_TRUE(run_job(laptop, &Account::rename_upload, "Film", "Movie"));
+  EXPECT_EQ(snapshot.get_index().list_uploads().at(0).name(), "Film");
+  EXPECT_THAT(list_names(laptop), ElementsAre("Movie"));
+}
+
+TEST_F(EditTest, UndosKeepRemovedCardApartFromLaterCardOfItsName) {
+  add_card("A", 1, "Film");
+  ASSERT_TRUE(remove_entry("Film/A/CLIPS/clip.mov"));
+  ASSERT_TRUE(remove_entry("Film/A"));
+  add_card("A", 2, "Film");
+  EXPECT_EQ(undo_edit().value().edit->new_path(), "A (2)");
+  ASSERT_TRUE(is_success(undo_edit()));
+  EXPECT_THAT(list_paths("Film"), ElementsAre("A/CLIPS/clip.mov", "A (2)/CLIPS/clip.mov"));
+}
+
+TEST_F(EditTest, UndoAddsNoCopyOfCardThatWasSavedAgain) {
+  add_card("A", 1, "Film");
+  ASSERT_TRUE(remove_entry("Film/A"));
+  add_card("A", 1, "Film");
+  ASSERT_TRUE(is_success(undo_edit()));
+  EXPECT_THAT(list_paths("Film"), ElementsAre("A/CLIPS/clip.mov"));
+}
+
 TEST_F(EditTest, NextCommitTakesOverUnansweredPayment) {
   add_card("A", 1, "Film/Day1");
   const Amount spent_amount = fetch_spent_amount();
@@ -119,8 +202,8 @@ TEST_F(EditTest, NextCommitTakesOverUnansweredPayment) {
 
 // Another computer's record precedes the first attempt, and the second has nothing to change.
 Task<Result<std::optional<TreeChange>>> lose_first_attempt(Job& job, int& attempt_count,
-                                                           const wire::CatalogEntry& project,
-                                                           TreeEditor& editor) {
+                                                           CommitBase base) {
+  const auto& [index, project, editor] = base;
   if (++attempt_count > 1) co_return std::nullopt;
   wire::SyncCatalogRequest request;
   request.add_values(encrypt_catalog_entry(job.get_secret().derive_catalog_key(), project));
@@ -136,7 +219,7 @@ TEST_F(EditTest, CommitThatNeedsNoChangeAfterConflictKeepsItsCost) {
   int attempt_count = 0;
   const auto change_tree =
       std::bind_front(lose_first_attempt, std::ref(*job), std::ref(attempt_count));
-  const wire::CatalogEntry project = list_uploads(laptop).uploads.at(0);
+  const ProjectId project = list_uploads(laptop).project_ids.at(0);
   ASSERT_TRUE(is_success(world.run_task(commit_project(
       *job, laptop.account->get_catalog(), job->get_reader(), {project, change_tree}))));
   EXPECT_EQ(attempt_count, 2);
@@ -157,11 +240,11 @@ TEST_F(EditTest, UndoOfMoveMergesWithLaterDirectory) {
   const LinkPath moved = add_card("B", 2, "Film/Day01");
   add_card("B", 3, "Film/Day1");
   ASSERT_TRUE(is_success(undo_edit()));
-  EXPECT_THAT(list_paths("Film"), ElementsAre("Day1/A/CLIPS/clip.mov", "Day1/B/CLIPS/clip (2).mov",
-                                              "Day1/B/CLIPS/clip.mov"));
+  EXPECT_THAT(list_paths("Film"), ElementsAre("Day1/A/CLIPS/clip.mov", "Day1/B/CLIPS/clip.mov",
+                                              "Day1/B (2)/CLIPS/clip.mov"));
   EXPECT_EQ(get_outcome_name(undo_edit()), "not_found");
-  ASSERT_TRUE(remove_entry("Film/Day1/B/CLIPS/clip (2).mov"));
-  EXPECT_FALSE(check_not_removed(laptop.account->get_catalog().get_index(),
+  ASSERT_TRUE(remove_entry("Film/Day1/B (2)/CLIPS/clip.mov"));
+  EXPECT_FALSE(check_not_removed(laptop.account->get_catalog().get_snapshot().get_index(),
                                  {moved.link, "Day01/B/CLIPS/clip.mov"}));
 }
 
@@ -173,8 +256,9 @@ TEST_F(EditTest, MoveConcernsOnlyOneOfTwoEquivalentNames) {
   put_sources(laptop, {.paths = {source.parent_path()}, .is_update = true}).result.value();
   const auto job = laptop.account->create_job();
   const auto check_listed = [&] {
-    return get_outcome_name(world.run_task(
-        check_still_listed(job->get_reader(), laptop.account->get_catalog().get_index(), typed)));
+    return get_outcome_name(world.run_task(find_listed_files(
+        job->get_reader(), laptop.account->get_catalog().get_snapshot().get_index(), typed,
+        nullptr)));
   };
   ASSERT_TRUE(move_entry("Film/" + composed, "Film/Sound"));
   ASSERT_TRUE(move_entry("Film/" + decomposed, "Film/Video"));
@@ -251,7 +335,7 @@ TEST_F(EditTest, UndoRevertsEditsInReverseOrderAndKeepsAdditions) {
   ASSERT_TRUE(is_success(run_job(desktop, &Account::undo_edit, "Film")));
   EXPECT_THAT(list_paths("Film"), ElementsAre("Day1/A/CLIPS/clip.mov", "Day1/B/CLIPS/clip.mov"));
   EXPECT_EQ(undo_edit().value().project.size(), 3000);
-  EXPECT_THAT(list_paths("Film"), ElementsAre("Day1/A/CLIPS/clip (2).mov", "Day1/A/CLIPS/clip.mov",
+  EXPECT_THAT(list_paths("Film"), ElementsAre("Day1/A/CLIPS/clip.mov", "Day1/A (2)/CLIPS/clip.mov",
                                               "Day1/B/CLIPS/clip.mov"));
   EXPECT_EQ(get_outcome_name(undo_edit()), "not_found");
   EXPECT_THAT(list_names(laptop), ElementsAre("Film"));
@@ -293,7 +377,8 @@ TEST_F(EditTest, ProjectIsFollowedAfterItsFirstLinkIsListedAgain) {
   const wire::CatalogEntry first = list_uploads(laptop).uploads.at(0);
   const std::string grown_link = add_card("B001", 2, "Day03").link.to_text();
   ASSERT_TRUE(is_success(put_sources(laptop, {.paths = {card}, .name = "Original"}).result));
-  const CatalogIndex& index = laptop.account->get_catalog().get_index();
+  const CatalogSnapshot snapshot = laptop.account->get_catalog().get_snapshot();
+  const CatalogIndex& index = snapshot.get_index();
   EXPECT_EQ(index.find_project(outcome.sources.at(0).project_id.value()).value().link(),
             grown_link);
   EXPECT_EQ(index.find_continuation(first.link(), first.revision()).value().link(), grown_link);
@@ -309,10 +394,8 @@ TEST_F(EditTest, PutWithProjectIdFollowsRename) {
   const std::optional<ProjectId> id = first.sources.at(0).project_id;
   ASSERT_TRUE(run_job(laptop, &Account::rename_upload, "Film", "Movie"));
   add_card("C", 3, "Film");
-  PutOptions options =
-      decode_put_options(encode_put_options({.project_path = "Film", .project_id = id}));
-  options.paths = {write_card("B", 2)};
-  const PutOutcome second = put_sources(laptop, options);
+  const PutOutcome second = put_sources(
+      laptop, {.paths = {write_card("B", 2)}, .project_path = "Film", .project_id = id});
   EXPECT_EQ(second.sources.at(0).project_id, id);
   EXPECT_THAT(list_paths("Movie"), ElementsAre("A/CLIPS/clip.mov", "B/CLIPS/clip.mov"));
 }
@@ -375,8 +458,10 @@ TEST_F(EditTest, HistorySurvivesRepeatedLink) {
   };
   const auto job = laptop.account->create_job();
   Catalog& catalog = laptop.account->get_catalog();
-  ASSERT_TRUE(is_success(world.run_task(catalog.modify_upload(*job, link, repeat_link))));
-  EXPECT_EQ(get_outcome_name(check_not_removed(catalog.get_index(), second)), "not_found");
+  ASSERT_TRUE(is_success(
+      world.run_task(catalog.apply_operation(*job, make_modification(link, repeat_link)))));
+  EXPECT_EQ(get_outcome_name(check_not_removed(catalog.get_snapshot().get_index(), second)),
+            "not_found");
   ASSERT_TRUE(is_success(undo_edit()));
   ASSERT_TRUE(is_success(undo_edit()));
   EXPECT_THAT(list_paths("Film"), ElementsAre("A/CLIPS/clip.mov", "B/CLIPS/clip.mov"));

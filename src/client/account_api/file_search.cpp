@@ -165,8 +165,10 @@ Task<Result<FileSearch>> Account::find_files(Job& job, std::string pattern) {
   TaskScope search(job.get_loop());
   search.spawn(forward_result(search_stored_lists(job.get_state(), pattern), stored_matches));
   FileSearch result;
-  CO_ASSIGN_OR_RETURN(result.status, co_await catalog.synchronize_for_listing(job));
-  const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
+  CO_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot,
+                      co_await catalog.load_snapshot(job, kListingOptions));
+  result.status = snapshot.get_status();
+  const std::vector<wire::CatalogEntry> uploads = snapshot.get_index().list_uploads();
   CO_ASSIGN_OR_RETURN(Matches matches, co_await stored_matches.wait_for_result());
   result.failures = co_await search_new_uploads(job, uploads, pattern, matches);
 

@@ -95,7 +95,7 @@ Task<Result<>> require_replication(Job& job, Rotation rotation, bool is_resumed)
 
 // Appends the key records that the catalog lacks, and replaces the secrets of the account's teams.
 Task<Result<>> announce_rotation(Account& account, Job& job) {
-  CO_RETURN_IF_ERROR(co_await account.get_catalog().synchronize(job));
+  CO_RETURN_IF_ERROR(co_await account.get_catalog().load_snapshot(job));
   co_await refresh_teams(job);
   co_return {};
 }

@@ -17,22 +17,25 @@ Result<wire::CatalogEntry> find_upload(const CatalogIndex& index, const std::str
 }
 
 Task<Result<wire::CatalogEntry>> resolve_upload(Job& job, Catalog& catalog, std::string text) {
-  CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
+  CO_RETURN_IF_ERROR(co_await catalog.load_snapshot(job));
   CO_RETURN_IF_ERROR(job.get_session().check_role(wire::TEAM_ROLE_OWNER, "a change of an upload"));
   // A new entry for a link that a missing record has replaced would list that link again.
-  CO_RETURN_IF_ERROR(co_await catalog.wait_until_current(job));
+  CO_RETURN_IF_ERROR(
+      co_await catalog.load_snapshot(job, {CatalogSource::kLoaded, MissingRecords::kFail}));
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_in_catalog(job, catalog, text));
   if (!split_path(location.path).empty()) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the catalog lists whole uploads, so their path '{}' cannot be changed",
                          location.path);
   }
-  CO_RETURN_IF_ERROR(co_await catalog.wait_for_link(job, location.link.to_text(), 0s));
-  co_return find_upload(catalog.get_index(), location.link.to_text());
+  CO_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot,
+                      co_await load_decided_snapshot(job, catalog, location.link));
+  co_return find_upload(snapshot.get_index(), location.link.to_text());
 }
 
-Task<Catalog::Change> compute_renamed_entry(const CatalogIndex& index, const std::string& link,
-                                            const std::string& new_name) {
+Task<CatalogChange> compute_renamed_entry(std::string link, std::string new_name,
+                                          const CatalogSnapshot& snapshot) {
+  const CatalogIndex& index = snapshot.get_index();
   CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, find_upload(index, link));
   const auto other = index.find_name(new_name);
   if (!other && other.error().code == ErrorCode::kUnavailable)
@@ -62,13 +65,17 @@ Task<Result<bool>> forget_unfinished(Job& job, UploadFilter is_selected) {
 
 Task<Result<UploadListing>> Account::list_uploads(Job& job, UploadState state) {
   UploadListing listing;
-  CO_ASSIGN_OR_RETURN(listing.status, co_await get_catalog().synchronize_for_listing(job));
+  CO_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot,
+                      co_await get_catalog().load_snapshot(job, kListingOptions));
+  listing.status = snapshot.get_status();
   if (state == UploadState::kListed) {
     CO_ASSIGN_OR_RETURN(listing.unfinished, co_await list_unfinished_uploads(job.get_state()));
     erase_repeated_cards(listing.unfinished);
   }
-  const CatalogIndex& index = get_catalog().get_index();
+  const CatalogIndex& index = snapshot.get_index();
   listing.uploads = index.list_uploads(state);
+  for (const wire::CatalogEntry& upload : listing.uploads)
+    listing.project_ids.push_back(index.get_project_id(upload));
   CO_RETURN_IF_ERROR(co_await resolve_verdicts(job, index, listing.uploads));
   co_return listing;
 }
@@ -78,8 +85,8 @@ Task<Result<wire::CatalogEntry>> Account::rename_upload(Job& job, std::string up
   Catalog& catalog = get_catalog();
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
                       co_await resolve_upload(job, catalog, upload));
-  CO_RETURN_IF_ERROR(co_await catalog.apply_replicated_change(
-      job, [&] { return compute_renamed_entry(catalog.get_index(), old_entry.link(), new_name); }));
+  CO_RETURN_IF_ERROR(co_await catalog.apply_operation(
+      job, {std::bind_front(compute_renamed_entry, old_entry.link(), new_name)}));
   co_return old_entry;
 }
 
@@ -110,7 +117,8 @@ Task<Result<std::optional<wire::CatalogEntry>>> Account::forget_upload(Job& job,
     entry.set_is_forgotten(true);
     return {};
   };
-  CO_RETURN_IF_ERROR(co_await catalog.modify_upload(job, old_entry.link(), set_forgotten));
+  CO_RETURN_IF_ERROR(
+      co_await catalog.apply_operation(job, make_modification(old_entry.link(), set_forgotten)));
   co_return old_entry;
 }
 

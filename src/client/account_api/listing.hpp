@@ -11,6 +11,7 @@ struct UploadListing {
   CatalogStatus status;
   std::vector<wire::CatalogEntry> uploads;   // Oldest first, each with its latest verdict.
   std::vector<UnfinishedUpload> unfinished;  // Only with UploadState::kListed.
+  std::vector<ProjectId> project_ids;        // One for each of `uploads`.
 };
 
 // Follows an operation on all uploads, whose results together may not fit into memory.

@@ -18,9 +18,10 @@ class LostRecordsTest : public AccountTest {
   // `reader` cannot get the records that only `writer` has, from the ledger or from a node.
   void lose_records(Computer& writer, Computer& reader) {
     world.run_for(1min);
-    const auto& known = reader.account->get_catalog().get_index().get_decrypted_addresses();
-    for (const ChunkAddress& address :
-         writer.account->get_catalog().get_index().get_decrypted_addresses()) {
+    const auto known =
+        reader.account->get_catalog().get_snapshot().get_index().get_decrypted_addresses();
+    const CatalogSnapshot written = writer.account->get_catalog().get_snapshot();
+    for (const ChunkAddress& address : written.get_index().get_decrypted_addresses()) {
       if (known.contains(address)) continue;
       reader.transports.absent_records.insert(address);
       for (sim::NodeHost& node : cluster.nodes) node.get_replicas().erase(address);
@@ -117,7 +118,8 @@ TEST_F(LostRecordsTest, EntryFollowsSeveralThatLedgerHasLostWithoutTrace) {
   const uint64_t revision = list_uploads(laptop).uploads.at(0).revision();
   world.run_for(1min);
   ASSERT_TRUE(run_job(laptop, &Account::rename_upload, "D", "E"));
-  EXPECT_GT(laptop.account->get_catalog().get_index().get_last_revision(), revision + 1000);
+  EXPECT_GT(laptop.account->get_catalog().get_snapshot().get_index().get_last_revision(),
+            revision + 1000);
 }
 
 TEST_F(LostRecordsTest, MissingRecordIsRequestedForTheRetryDurationOnly) {

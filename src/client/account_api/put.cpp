@@ -120,12 +120,13 @@ class PutRun {
     TaskScope beacon_call(job_.get_loop());
     beacon_call.spawn(connect_to_ledger());
     beacon_call.spawn(job_.get_client().prefetch_beacon());
-    CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
+    CO_RETURN_IF_ERROR(co_await catalog_.load_snapshot(job_));
     if (!options_.is_dry_run)
       CO_RETURN_IF_ERROR(job_.get_session().check_role(wire::TEAM_ROLE_WRITER, "an upload"));
     UploadDestination destination(job_, catalog_, options_.project_path, options_.project_id,
                                   !options_.name.empty());
     CO_RETURN_IF_ERROR(co_await check_project(destination));
+    for (SourceOutcome& item : sources_) item.project_id = destination.get_project_id();
     if (options_.is_dry_run) job_.set_restore_mode(RestoreMode::kCheckPayment);
     // All sources are saved before any is verified, so that a wait for copies delays no upload.
     CO_RETURN_IF_ERROR(co_await run_step("reading", &PutRun::save_source, destination));
@@ -167,8 +168,8 @@ class PutRun {
     if (result || !is_missing_chunk(result.error().code)) co_return result;
     for (const SourceOutcome& item : sources_) {
       if (item.has_failed()) continue;
-      CO_RETURN_IF_ERROR(co_await replay_addition(job_, catalog_.get_index(), item.source,
-                                                  *options_.project_path));
+      CO_RETURN_IF_ERROR(co_await replay_addition(job_, catalog_.get_snapshot().get_index(),
+                                                  item.source, *options_.project_path));
     }
     co_return co_await destination.check_project();
   }
@@ -223,13 +224,14 @@ class PutRun {
     if (options_.is_dry_run) {
       CO_ASSIGN_OR_RETURN(item.estimate, co_await estimate_upload(job_, item.source, destination));
     } else {
-      const CatalogIndex& index = catalog_.get_index();
-      const uint64_t revision = index.get_last_revision();
+      const uint64_t revision = catalog_.get_snapshot().get_index().get_last_revision();
       CO_ASSIGN_OR_RETURN(item.location,
                           co_await upload_source(job_, item.source, destination, item.upload));
-      item.project_id = destination.get_listing_id();
+      item.project_id = destination.get_project_id();
       co_await find_own_link(item);
       if (item.source.snapshot) item.saved_fingerprints = list_card_fingerprints(item);
+      const CatalogSnapshot snapshot = catalog_.get_snapshot();
+      const CatalogIndex& index = snapshot.get_index();
       const auto first = index.get_first_entries().find(item.location->link.to_text());
       if (first != index.get_first_entries().end() && first->second.revision() > revision &&
           item.upload->paid_chunk_count > 0) {
@@ -292,11 +294,11 @@ class PutRun {
     const LinkPath old_location = *item.location;
     if (comparison == CheckResult::kNotChecked) co_return old_location;
     const bool is_equal = comparison == CheckResult::kPassed;
-    const CatalogIndex& index = catalog_.get_index();
     if (is_equal ? !old_location.path.contains(kUnverifiedLabel) ||
                        (!options_.trusts_cache && !check_uncached(*item.source.snapshot))
                  : !added_sources_.contains(&item) ||
-                       index.was_safe_to_erase(old_location.link.to_text(), old_location.path)) {
+                       catalog_.get_snapshot().get_index().was_safe_to_erase(
+                           old_location.link.to_text(), old_location.path)) {
       co_return old_location;
     }
     const Result<LinkPath> location = co_await label_project_copy(
@@ -375,7 +377,6 @@ wire::UploadOptions encode_put_options(const PutOptions& options, const JobOptio
   wire::UploadOptions message;
   message.set_name(options.name);
   message.set_project_path(options.project_path.value_or(""));
-  if (options.project_id) message.set_project_id(options.project_id->to_bytes());
   message.mutable_excluded()->Assign(options.excluded.begin(), options.excluded.end());
   message.set_should_verify(options.should_verify);
   message.set_trusts_cache(options.trusts_cache);
@@ -393,7 +394,6 @@ PutOptions decode_put_options(const wire::UploadOptions& message) {
       .excluded = {message.excluded().begin(), message.excluded().end()},
       .should_verify = message.should_verify(),
       .trusts_cache = message.trusts_cache(),
-      .project_id = ProjectId::from_bytes(message.project_id()),
       .copy_directories = {message.copy_directories().begin(), message.copy_directories().end()},
       .is_update = message.is_update()};
   if (!message.project_path().empty()) options.project_path = message.project_path();

@@ -79,7 +79,7 @@ struct SourceOutcome {
   // The comparison that has given the copy another name in its project.
   std::optional<CheckResult> label{};
   std::optional<LinkPath> location{};     // Of the saved source, below a link of the catalog.
-  std::optional<ProjectId> project_id{};  // Of the upload or project that has `location`.
+  std::optional<ProjectId> project_id{};  // Of the upload or project that has or gets it.
   std::optional<Link> own_link{};         // Opens `location`, and nothing else of its project.
   EraseEvidence evidence{};
   CheckResult erase_check = CheckResult::kNotChecked;

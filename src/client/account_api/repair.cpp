@@ -39,9 +39,9 @@ Task<Result<>> add_parity(Job& job, Catalog* catalog, const LinkPath& location,
                  "the upload has no parity, which only the account that saved it can "
                  "add, and only to the whole upload as its `larkspur ls` lists it");
   if (catalog == nullptr || !split_path(location.path).empty()) co_return refusal;
-  CO_RETURN_IF_ERROR(co_await catalog->synchronize(job));
-  CO_RETURN_IF_ERROR(co_await catalog->wait_for_link(job, location.link.to_text(), 0s));
-  const auto upload = catalog->get_index().find_link(location.link.to_text());
+  CO_RETURN_IF_ERROR(
+      co_await load_decided_snapshot(job, *catalog, location.link, CatalogSource::kLedger));
+  const auto upload = catalog->get_snapshot().get_index().find_link(location.link.to_text());
   if (!upload) co_return refusal;
   if (upload->link() != location.link.to_text()) {
     repair.newer_link = upload->link();
@@ -50,7 +50,7 @@ Task<Result<>> add_parity(Job& job, Catalog* catalog, const LinkPath& location,
   Source source{.path = fmt::format("{}'{}@{}'", kRepairSourcePrefix, upload->name(),
                                     compute_upload_id(*upload)),
                 .name = upload->name()};
-  CO_RETURN_IF_ERROR(catalog->check_current());
+  CO_RETURN_IF_ERROR(catalog->get_snapshot().check_current());
   CO_ASSIGN_OR_RETURN(source.stored_root, co_await job.get_reader().open_entry(location));
   UploadDestination destination(job, *catalog, std::nullopt, std::nullopt, false);
   CO_RETURN_IF_ERROR(co_await upload_source(job, source, destination, repair.parity_upload));
@@ -85,10 +85,10 @@ Task<Result<>> repair_location(Account& account, Job& job, Catalog* catalog,
 // Repairs what leads to `upload`: its catalog record on the nodes, and its earlier links.
 Task<Result<>> repair_references(Job& job, Catalog& catalog, const wire::CatalogEntry& upload,
                                  const Link& link) {
-  CO_ASSIGN_OR_RETURN(const SliceMap missing,
-                      co_await probe_earlier_links(job, catalog.get_index(), upload));
+  CO_ASSIGN_OR_RETURN(const SliceMap missing, co_await probe_earlier_links(
+                                                  job, catalog.get_snapshot().get_index(), upload));
   CO_ASSIGN_OR_RETURN(const auto restored, co_await restore_slices(job.get_loop(), job, missing));
-  CO_RETURN_IF_ERROR(catalog.get_index().check_decided(link.to_text()));
+  CO_RETURN_IF_ERROR(catalog.get_snapshot().get_index().check_decided(link.to_text()));
   CO_RETURN_IF_ERROR(co_await catalog.replicate_link(job, link));
   if (restored.size() == missing.size()) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "{} of its earlier links cannot be rebuilt now",
@@ -105,13 +105,14 @@ Task<Result<>> repair_argument(Account& account, Job& job, Catalog* catalog, std
 Task<Result<>> repair_catalog(Account& account, Job& job, bool accepts_lost_records,
                               UploadObserver<UploadRepair> observer, CatalogRepair& outcome) {
   Catalog& catalog = account.get_catalog();
-  CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
+  CO_RETURN_IF_ERROR(co_await catalog.load_snapshot(job));
   if (accepts_lost_records) {
     CO_ASSIGN_OR_RETURN(outcome.lost_record_count, co_await catalog.accept_lost_records(job));
   } else {
-    CO_RETURN_IF_ERROR(co_await catalog.retry_missing_records(job));
+    CO_RETURN_IF_ERROR(
+        co_await catalog.load_snapshot(job, {CatalogSource::kLoaded, MissingRecords::kRetry}));
   }
-  const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
+  const std::vector<wire::CatalogEntry> uploads = catalog.get_snapshot().get_index().list_uploads();
   const std::vector<std::string> names = list_unique_names(uploads);
   observer.on_listed();
   FailureList failures;
@@ -122,8 +123,10 @@ Task<Result<>> repair_catalog(Account& account, Job& job, bool accepts_lost_reco
     result = co_await repair_location(account, job, &catalog, location, repair);
     if (result || result.error().code != ErrorCode::kNetworkUnreachable) {
       // Parity gives an upload a new link.
-      const wire::CatalogEntry upload =
-          catalog.get_index().find_link(uploads[index].link()).value_or(uploads[index]);
+      const wire::CatalogEntry upload = catalog.get_snapshot()
+                                            .get_index()
+                                            .find_link(uploads[index].link())
+                                            .value_or(uploads[index]);
       const Result<> references = co_await repair_references(job, catalog, upload, location.link);
       if (result) result = references;
     }
@@ -139,7 +142,7 @@ Task<Result<>> repair_catalog(Account& account, Job& job, bool accepts_lost_reco
   const Result<> all_records = co_await catalog.replicate_all_records(job);
   CO_RETURN_IF_ERROR(key_records);
   CO_RETURN_IF_ERROR(all_records);
-  co_return catalog.check_complete();
+  co_return catalog.get_snapshot().check_complete();
 }
 
 }  // namespace

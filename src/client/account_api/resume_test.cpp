@@ -23,7 +23,7 @@ class ResumeTest : public OffloadTest {
                             {.has_change_times = has_change_times}),
                         {}};
     Catalog& catalog = laptop.account->get_catalog();
-    CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
+    CO_RETURN_IF_ERROR(co_await catalog.load_snapshot(job));
     UploadDestination destination(job, catalog, std::nullopt, std::nullopt, false);
     co_return co_await upload_source(job, source, destination, summary);
   }

@@ -15,8 +15,9 @@ Task<Result<>> fetch_overview(Job& job, Catalog& catalog, bool is_recovery, Setu
   request.set_accepts_unknown_state(!is_recovery);
   CO_ASSIGN_OR_RETURN(outcome.state, co_await job.call_ledger(request));
   if (!outcome.state->is_state_unknown()) {
-    CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
-    if (catalog.check_listing()) outcome.upload_count = catalog.get_index().list_uploads().size();
+    CO_RETURN_IF_ERROR(co_await catalog.load_snapshot(job));
+    if (catalog.get_snapshot().check_listing())
+      outcome.upload_count = catalog.get_snapshot().get_index().list_uploads().size();
     if (is_recovery) co_await refresh_teams(job);
   }
   co_return {};

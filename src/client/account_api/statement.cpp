@@ -203,9 +203,10 @@ std::string AccountStatement::to_csv(const Currency& currency) const {
 
 Task<Result<AccountStatement>> fetch_statement(Account& account, Job& job,
                                                StatementOptions options) {
-  CO_RETURN_IF_ERROR(co_await account.get_catalog().synchronize(job));
+  CO_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot,
+                      co_await account.get_catalog().load_snapshot(job));
   // A later record may have renamed a project.
-  CO_RETURN_IF_ERROR(account.get_catalog().get_index().check_all_decided());
+  CO_RETURN_IF_ERROR(snapshot.get_index().check_all_decided());
   wire::ListStatementRequest request;
   request.set_since_unix_time_s(options.since_unix_time_s);
   if (options.until_unix_time_s) request.set_until_unix_time_s(*options.until_unix_time_s);
@@ -222,7 +223,7 @@ Task<Result<AccountStatement>> fetch_statement(Account& account, Job& job,
     items.insert(items.end(), page.items().begin(), page.items().end());
     request.set_before_id(page.next_before_id());
   } while (request.before_id() != 0);
-  const LabelReader labels(job.get_session().get_secrets(), account.get_catalog().get_index());
+  const LabelReader labels(job.get_session().get_secrets(), snapshot.get_index());
   statement.rows = merge_items(std::move(items), labels, options.grouping);
   co_return statement;
 }

@@ -4,8 +4,8 @@
 
 namespace larkspur {
 
-// Members change a team's catalog at random, during outages, with lost answers, and across restores
-// of the ledger without its log. The parameter is the seed.
+// Members change a team's catalog at random, during outages, with lost answers and repetitions, and
+// across restores of the ledger without its log. The parameter is the seed.
 class TeamModelTest : public TeamTest, public testing::WithParamInterface<uint64_t> {
  protected:
   TeamModelTest() {
@@ -29,8 +29,13 @@ class TeamModelTest : public TeamTest, public testing::WithParamInterface<uint64
                                                                       : 0};
       history_ += fmt::format("\n{}: member {}, fault {}: ", step,
                               std::ranges::find(members_, &member) - members_.begin(), fault);
+      repetition_ = {};
+      world.run_for(1s);
+      command_unix_time_s_ = to_unix_seconds(member.computer->host.loop.get_unix_time());
       run_command(member);
       member.get_faults() = {};
+      if (repetition_) repeat_command(member);
+      check_project_ids(member);
       if (choose_index(12) == 0) create_backup();
       if (choose_index(6) == 0) restore_without_log();
     }
@@ -84,9 +89,13 @@ class TeamModelTest : public TeamTest, public testing::WithParamInterface<uint64
                              .project_path = name,
                              .should_verify = is_repeated || choose_index(2) == 0,
                              .trusts_cache = true};
-    if (record_outcome("put " + card + " " + name,
-                       run_briefly(member, &Account::put_sources, options).result))
-      confirmed_cards_.insert(card);
+    const auto put_card = [=, this, &member] {
+      const bool is_saved = record_outcome(
+          "put " + card + " " + name, run_briefly(member, &Account::put_sources, options).result);
+      if (is_saved) confirmed_cards_.insert(card);
+      return is_saved;
+    };
+    if (!put_card()) repetition_ = put_card;
   }
 
   // Also a command that fails may have removed the cards that its member could see.
@@ -94,7 +103,7 @@ class TeamModelTest : public TeamTest, public testing::WithParamInterface<uint64
     const ConnectionFaults faults = std::exchange(member.get_faults(), {});
     const FileSearch search = run_briefly(member, &Account::find_files, "*").value();
     member.get_faults() = faults;
-    const auto project = member.get_team().get_catalog().get_index().find_name(name);
+    const auto project = member.get_team().get_catalog().get_snapshot().get_index().find_name(name);
     const auto match = std::ranges::find(search.matches, name, &FileSearch::Match::unique_name);
     if (!project || match == search.matches.end()) return;
     std::vector<std::string> cards;
@@ -103,10 +112,41 @@ class TeamModelTest : public TeamTest, public testing::WithParamInterface<uint64
       record_outcome("forget " + name, run_briefly(member, &Account::forget_upload, name));
     } else {
       cards = {cards.at(choose_index(cards.size()))};
-      record_outcome("rm " + name + "/" + cards[0],
-                     run_briefly(member, &Account::remove_entry, name + "/" + cards[0]));
+      const std::string path = name + "/" + cards[0];
+      const auto remove_card = [=, this, &member] {
+        const auto outcome = run_briefly(member, &Account::remove_entry, path);
+        // The card was listed, so only this command can have removed it.
+        EXPECT_NE(get_outcome_name(outcome), "not_found") << history_;
+        return record_outcome("rm " + path, outcome);
+      };
+      if (!remove_card()) repetition_ = remove_card;
     }
     for (const std::string& card : cards) confirmed_cards_.erase(card);
+  }
+
+  // A new process repeats a failed command. The runs together give a project one new version at
+  // most.
+  void repeat_command(Member& member) {
+    // This generator leaves the other choices of a seed as they are.
+    if (repetition_random_() % 2 == 0) return;
+    member.computer->open_account();
+    history_ += "; again ";
+    repetition_();
+    run_briefly(member, &Account::list_uploads, UploadState::kListed).value();
+    const CatalogSnapshot snapshot = member.get_team().get_catalog().get_snapshot();
+    size_t version_count = 0;
+    for (const auto& [link, entry] : snapshot.get_index().get_first_entries())
+      version_count += entry.unix_time_s() >= command_unix_time_s_ ? 1 : 0;
+    EXPECT_LE(version_count, 1) << history_;
+  }
+
+  // Each listed upload has an id of its own.
+  void check_project_ids(Member& member) {
+    const CatalogSnapshot snapshot = member.get_team().get_catalog().get_snapshot();
+    const CatalogIndex& index = snapshot.get_index();
+    for (const wire::CatalogEntry& upload : index.list_uploads())
+      EXPECT_EQ(index.find_project(index.get_project_id(upload)).value().link(), upload.link())
+          << history_;
   }
 
   // With or without its faults, `name` has one meaning for `member`, or fails temporarily.
@@ -166,6 +206,10 @@ class TeamModelTest : public TeamTest, public testing::WithParamInterface<uint64
     for (Member* member : members_) EXPECT_EQ(list_cards(*member), listed_cards) << history_;
     for (const std::string& card : confirmed_cards_)
       EXPECT_THAT(listed_cards, testing::Contains(testing::EndsWith("/" + card))) << history_;
+    const auto list_ids = [&](Member& member) {
+      return run_briefly(member, &Account::list_uploads, UploadState::kListed).value().project_ids;
+    };
+    for (Member* member : members_) EXPECT_EQ(list_ids(*member), list_ids(reader)) << history_;
     // No chunk is lost, and no client is changed.
     const Json team = run_as(owner.get_team(), describe_members).value();
     for (const Json& member : team["members"]) {
@@ -178,6 +222,9 @@ class TeamModelTest : public TeamTest, public testing::WithParamInterface<uint64
   Member second_owner_{world};
   std::array<Member*, 4> members_{&owner, &second_owner_, &writer, &second_writer_};
   SeededRandom random_{GetParam()};
+  SeededRandom repetition_random_{~GetParam()};
+  std::function<bool()> repetition_;  // Of this step's command, if that has failed.
+  int64_t command_unix_time_s_ = 0;
   std::shared_ptr<Database> backup_;
   size_t card_count_ = 0;
   std::set<std::string> confirmed_cards_;

@@ -85,13 +85,14 @@ TEST_F(TeamOutageTest, ChangeAfterCancelledValidationForksNoProject) {
   const auto job = colleague.get_team().create_job();
   Catalog& catalog = colleague.get_team().get_catalog();
   colleague.get_faults().is_cut_from_nodes = true;
-  ASSERT_FALSE(world.run_task(run_with_timeout(job->get_loop(), 2s, catalog.synchronize(*job))));
+  ASSERT_FALSE(world.run_task(run_with_timeout(job->get_loop(), 2s, catalog.load_snapshot(*job))));
   colleague.get_faults().is_cut_from_nodes = false;
   const auto set_name = [](wire::CatalogEntry& entry) -> Result<> {
     entry.set_name("Movie");
     return {};
   };
-  ASSERT_TRUE(is_success(world.run_task(catalog.modify_upload(*job, first_link, set_name))));
+  ASSERT_TRUE(is_success(
+      world.run_task(catalog.apply_operation(*job, make_modification(first_link, set_name)))));
   EXPECT_THAT(list_cards(owner), ElementsAre("Movie/A001", "Movie/B001"));
 }
 
@@ -164,7 +165,8 @@ TEST_F(TeamOutageTest, LaterVersionsKeepProjectOfDetachedOne) {
   ASSERT_EQ(accept_losses(colleague).lost_record_count, 1);
   for (Member* member : {&colleague, &owner}) {
     EXPECT_EQ(fetch_entry(member->get_team(), "Movie").link(), expected_link);
-    EXPECT_THAT(list_unique_names(member->get_team().get_catalog().get_index().list_uploads()),
+    EXPECT_THAT(list_unique_names(
+                    member->get_team().get_catalog().get_snapshot().get_index().list_uploads()),
                 testing::UnorderedElementsAre("Film (detached)", "Movie"));
   }
 }
@@ -177,7 +179,8 @@ TEST_F(TeamOutageTest, WritersVerdictProtectsNameOfCard) {
                                            .trusts_cache = true})
                              .result));
   const std::string link = fetch_entry(owner.get_team()).link();
-  EXPECT_TRUE(owner.get_team().get_catalog().get_index().was_safe_to_erase(link, "B001"));
+  EXPECT_TRUE(
+      owner.get_team().get_catalog().get_snapshot().get_index().was_safe_to_erase(link, "B001"));
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ class TeamRecoveryTest : public ChangedClientTest {
       Member& author, const std::function<void()>& change, bool is_loss_accepted = false,
       const std::function<void()>& later_change = [] {}) {
     const auto list_addresses = [&] {
-      return author.get_team().get_catalog().get_index().get_decrypted_addresses();
+      return author.get_team().get_catalog().get_snapshot().get_index().get_decrypted_addresses();
     };
     list_files(author);
     const std::set<ChunkAddress> known_addresses = list_addresses();
@@ -158,10 +158,12 @@ TEST_F(TeamRecoveryTest, CardThatIsSavedAgainKeepsProjectWhenItsRecordReturns) {
 TEST_F(TeamRecoveryTest, ChangeAfterRestoreFirstReturnsItsBase) {
   hide_record(owner, [&] { put_card(owner, write_card("B001", 2)).value(); });
   Catalog& catalog = owner.get_team().get_catalog();
-  const std::string link = catalog.get_index().find_name("Film").value().value().link();
+  const std::string link =
+      catalog.get_snapshot().get_index().find_name("Film").value().value().link();
   const auto job = owner.get_team().create_job();
   const auto keep_entry = [](wire::CatalogEntry& /*entry*/) { return Result<>(); };
-  ASSERT_TRUE(is_success(world.run_task(catalog.modify_upload(*job, link, keep_entry))));
+  ASSERT_TRUE(is_success(
+      world.run_task(catalog.apply_operation(*job, make_modification(link, keep_entry)))));
   EXPECT_THAT(list_cards(reader), ElementsAre("Film/A001", "Film/B001"));
 }
 
@@ -294,14 +296,14 @@ TEST_F(TeamRecoveryTest, HomeWithoutRosterCopyListsAtOnceDuringOutage) {
   const TimePoint start_time = laptop.host.loop.get_time();
   ASSERT_TRUE(is_success(run_as(owner.get_team(), &Account::list_uploads, UploadState::kListed)));
   EXPECT_LT(laptop.host.loop.get_time() - start_time, 3s);
-  EXPECT_TRUE(is_success(owner.get_team().get_catalog().check_complete()));
+  EXPECT_TRUE(is_success(owner.get_team().get_catalog().get_snapshot().check_complete()));
 }
 
 TEST_F(TeamRecoveryTest, CatalogWithoutRosterCopyIsCompleteOnFullNodes) {
   erase_roster_copy();
   for (sim::NodeHost& node : cluster.nodes) node.host.disk.capacity_bytes = 1;
   EXPECT_THAT(list_cards(reader), ElementsAre("Film/A001"));
-  EXPECT_TRUE(is_success(reader.get_team().get_catalog().check_complete()));
+  EXPECT_TRUE(is_success(reader.get_team().get_catalog().get_snapshot().check_complete()));
 }
 
 TEST_F(TeamRecoveryTest, LedgerRecoversRosterThatNoHomeReturns) {

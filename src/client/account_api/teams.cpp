@@ -35,10 +35,10 @@ Task<Result<>> update_home_teams(Job& job) {
   co_return result;
 }
 
-// The ledger has appended a record to the catalog, and `synchronize` stores that on the nodes.
+// The ledger has appended a record to the catalog, and `load_snapshot` stores that on the nodes.
 Task<Result<>> replicate_roster_change(Account& team, Job& job) {
-  Result<> result = co_await team.get_catalog().synchronize(job);
-  if (result) result = team.get_catalog().check_replicated();
+  const auto snapshot = co_await team.get_catalog().load_snapshot(job);
+  Result<> result = snapshot ? snapshot->check_replicated() : std::unexpected(snapshot.error());
   if (!result) {
     result.error().message.insert(
         0, "the change is in force, but the nodes have not recorded it yet; repeat this command: ");
@@ -133,7 +133,7 @@ Json format_team(const Team& team) {
 }
 
 Task<Result<Json>> describe_members(Account& team, Job& job) {
-  CO_RETURN_IF_ERROR(co_await team.get_catalog().synchronize(job));
+  CO_RETURN_IF_ERROR(co_await team.get_catalog().load_snapshot(job));
   CO_ASSIGN_OR_RETURN(const TeamStatus status, co_await synchronize_team(job));
   Json description = format_team(status.team);
   for (const wire::TeamMember& member : status.team.get_roster().members()) {

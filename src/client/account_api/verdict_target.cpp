@@ -22,8 +22,8 @@ std::vector<Result<Account*>> open_all_accounts(Account& account) {
 Task<Result<bool>> try_account(Account& account, Job& job, const ChunkProber& prober,
                                const LinkPath& location, const Result<TreeProbe>& probe) {
   Catalog& catalog = account.get_catalog();
-  CO_RETURN_IF_ERROR(co_await catalog.synchronize_for_listing(job));
-  if (!catalog.get_index().find_link(location.link.to_text())) co_return false;
+  CO_RETURN_IF_ERROR(co_await catalog.load_snapshot(job, kListingOptions));
+  if (!catalog.get_snapshot().get_index().find_link(location.link.to_text())) co_return false;
   co_await record_probe_verdict(job, catalog, prober, location, probe);
   co_return true;
 }

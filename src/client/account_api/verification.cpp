@@ -28,9 +28,10 @@ class CatalogVerifier {
 
   Task<Result<CatalogVerification>> verify_uploads() {
     CO_RETURN_IF_ERROR(report_.check_path());
-    CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
-    CO_RETURN_IF_ERROR(co_await catalog_.retry_missing_records(job_));
-    const std::vector<wire::CatalogEntry> uploads = catalog_.get_index().list_uploads();
+    CO_RETURN_IF_ERROR(
+        co_await catalog_.load_snapshot(job_, {.missing_records = MissingRecords::kRetry}));
+    const std::vector<wire::CatalogEntry> uploads =
+        catalog_.get_snapshot().get_index().list_uploads();
     const std::vector<std::string> names = list_unique_names(uploads);
     uint64_t probe_count = 0;
     for (const wire::CatalogEntry& upload : uploads) {
@@ -47,7 +48,7 @@ class CatalogVerifier {
     }
     co_await tasks.wait_for_all();
     CO_RETURN_IF_ERROR(outcome_);
-    CO_RETURN_IF_ERROR(catalog_.check_complete());
+    CO_RETURN_IF_ERROR(catalog_.get_snapshot().check_complete());
     CO_RETURN_IF_ERROR(co_await report_.write_file());
 
     co_return CatalogVerification{totals_, failures_};
@@ -60,9 +61,9 @@ class CatalogVerifier {
   }
 
   Task<Result<>> verify_earlier_links(const wire::CatalogEntry& upload) {
-    CO_ASSIGN_OR_RETURN(
-        const SliceMap missing,
-        co_await probe_earlier_links(job_, catalog_.get_index(), upload, options_.sample_size));
+    CO_ASSIGN_OR_RETURN(const SliceMap missing,
+                        co_await probe_earlier_links(job_, catalog_.get_snapshot().get_index(),
+                                                     upload, options_.sample_size));
     if (missing.empty()) co_return {};
     co_return make_error(
         ErrorCode::kUnavailable,
@@ -111,7 +112,7 @@ class CatalogVerifier {
 
 Task<Result<EraseReport>> compare_with_source(Job& job, Catalog& catalog, std::string upload,
                                               EraseCheckOptions options, ProbeObserver observer) {
-  CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
+  CO_RETURN_IF_ERROR(co_await catalog.load_snapshot(job));
   CO_ASSIGN_OR_RETURN(const LinkPath location,
                       co_await resolve_in_catalog(job, catalog, std::move(upload)));
   observer.on_resolved();
@@ -165,7 +166,8 @@ Task<Result<LinkVerification>> Account::verify_upload(Job& job, std::string uplo
     std::string name = root ? root->metadata.name : "";
     // The root entry keeps its name when the upload gets another.
     if (catalog_) {
-      if (const auto entry = catalog_->get_index().find_link(location.link.to_text()))
+      if (const auto entry =
+              catalog_->get_snapshot().get_index().find_link(location.link.to_text()))
         name = entry->name() + (location.path.empty() ? "" : "/") + location.path;
     }
     report.add_upload(name, probe);

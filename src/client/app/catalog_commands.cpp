@@ -22,13 +22,13 @@ std::string describe_verdict(const wire::Verdict& verdict) {
                      format_local_time(verdict.unix_time_s()));
 }
 
-void add_saved_item(CommandContext& context, const wire::CatalogEntry& entry, UploadState state,
-                    std::string title) {
+void add_saved_item(CommandContext& context, const wire::CatalogEntry& entry,
+                    const ProjectId& project_id, UploadState state, std::string title) {
   constexpr std::array kStateNames = {"saved", "forgotten", "replaced"};
   Json item;
   set_name_member(item, "name", entry.name());
   item["id"] = compute_upload_id(entry);
-  item["project_id"] = context.account.get_catalog().get_index().get_project_id(entry).to_hex();
+  item["project_id"] = project_id.to_hex();
   item["state"] = kStateNames.at(std::to_underlying(state));
   item["link"] = entry.link();
   item["unix_time_s"] = entry.unix_time_s();
@@ -84,14 +84,14 @@ void report_upload(CommandContext& context, const std::string& name, const std::
 Task<Result<>> run_list_uploads(CommandContext& context, UploadState state) {
   CO_ASSIGN_OR_RETURN(const UploadListing listing,
                       co_await context.account.list_uploads(context.job, state));
-  const auto& [status, uploads, unfinished] = listing;
+  const auto& [status, uploads, unfinished, project_ids] = listing;
   const std::vector<std::string> names = list_unique_names(uploads);
   Report& report = context.report;
   report.get_output().json = {{"is_synchronized", status.is_synchronized},
                               {"unreadable_record_count", status.unreadable_count}};
   report.begin_list("entries");
   for (size_t index = 0; index < uploads.size(); ++index)
-    add_saved_item(context, uploads[index], state, names[index]);
+    add_saved_item(context, uploads[index], project_ids[index], state, names[index]);
   for (const UnfinishedUpload& upload : unfinished) add_unfinished_item(context, upload);
   if (uploads.empty() && unfinished.empty() && status.completeness)
     report.get_output().text = "No uploads.";

@@ -21,22 +21,26 @@ Task<Result<LinkPath>> resolve_path(cache::Workspace& workspace, bool allows_any
   co_return co_await workspace.resolve_text(std::move(text));
 }
 
+Task<Result<LinkPath>> refuse_name(const http::Request& /*request*/, std::string text) {
+  Result<LinkPath> location = LinkPath::from_text(text);
+  if (!location && !resembles_link(text))
+    location.error().message += "; a project's name needs the gateway's option --local-names";
+  co_return location;
+}
+
 }  // namespace
 
-Access choose_gateway_access(const AccountOptions& account, const GatewayOptions& options) {
-  if (options.serves_names) return *options.serves_names ? Access::kAccount : Access::kReader;
-  const bool is_personal = gateway::is_loopback_host(options.listen_address.host) &&
-                           options.allowed_hosts.empty() && account.network_file.empty();
-  return is_personal ? choose_access(account, "") : Access::kReader;
+Access choose_gateway_access(const GatewayOptions& options) {
+  return options.serves_names || options.serves_local_names ? Access::kAccount : Access::kReader;
 }
 
 Task<Result<>> run_gateway(GatewayOptions options, CommandContext& context,
                            cache::Workspace& workspace) {
   context.progress.stop();
-  gateway::RequestHandler::NameResolver resolve_name;
-  if (context.job.get_session().has_secret())
-    resolve_name =
-        std::bind_front(resolve_path, std::ref(workspace), options.serves_names.has_value());
+  const bool has_names = context.job.get_session().has_secret();
+  gateway::RequestHandler::NameResolver resolve_name = refuse_name;
+  if (has_names)
+    resolve_name = std::bind_front(resolve_path, std::ref(workspace), options.serves_names);
   gateway::RequestHandler handler(workspace.get_reader(), parse_untrimmed_link, resolve_name);
   CO_ASSIGN_OR_RETURN(const auto server,
                       http::Server::create(context.loop, handler,
@@ -45,7 +49,7 @@ Task<Result<>> run_gateway(GatewayOptions options, CommandContext& context,
                                             .allowed_hosts_setting = "--allow-host"}));
   const std::string url = fmt::format("http://{}/", server->get_endpoint().to_text());
   context.report.get_output().json = {{"url", url}};
-  spdlog::info("serving {}LINK[/PATH]{}", url, resolve_name ? " and /NAME[/PATH]" : "");
+  spdlog::info("serving {}LINK[/PATH]{}", url, has_names ? " and /NAME[/PATH]" : "");
   TaskScope monitor(context.job.get_loop());
   monitor.spawn(log_delay_causes(context.transports, context.job));
   co_await server->run_accept_loop();

@@ -104,7 +104,7 @@ void add_gateway_command(CommandBuilder& builder, const std::shared_ptr<Argument
       "Serve /LINK[/PATH] and /NAME[/PATH] over HTTP to players, editors and browsers",
       "--listen 127.0.0.1:8080", [&builder, arguments] {
         return builder.run_server(
-            choose_gateway_access(builder.get_options(), arguments->gateway), 20s,
+            choose_gateway_access(arguments->gateway), 20s,
             bind_workspace(*arguments, std::bind_front(run_gateway, arguments->gateway)));
       });
   add_endpoint_option(gateway, "--listen", options.listen_address, "The address to listen on")
@@ -113,10 +113,13 @@ void add_gateway_command(CommandBuilder& builder, const std::shared_ptr<Argument
       .add_option("--allow-host", options.allowed_hosts,
                   "A further host name by which requests may address the gateway")
       ->type_name("NAME");
-  gateway.add_flag_function(
-      "--names,!--no-names", [&options](int64_t count) { options.serves_names = count > 0; },
-      "Serve all uploads of this account by name, to whoever can connect (default: "
-      "only on a loopback address, without --allow-host and --network)");
+  CLI::Option* const names =
+      gateway.add_flag("--names,!--no-names", options.serves_names,
+                       "Serve all uploads of this account by name, to whoever can connect");
+  gateway
+      .add_flag("--local-names", options.serves_local_names,
+                "Serve them only to this user's processes on Linux; a tunnel that you run is one")
+      ->excludes(names);
   add_cache_options(gateway, arguments->cache);
   builder.add_transfer_options(gateway);
   gateway.get_option("--retry-for")

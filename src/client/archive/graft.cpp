@@ -1,5 +1,7 @@
 #include "client/archive/graft.hpp"
 
+#include <map>
+
 #include "client/archive/manifest_writer.hpp"
 #include "client/archive/same_content.hpp"
 #include "common/core/unicode.hpp"
@@ -11,6 +13,29 @@ namespace {
 auto find_child(const std::vector<Entry>& children, std::string_view name) {
   return std::ranges::find(children, fold_case(name),
                            [](const Entry& child) { return fold_case(child.metadata.name); });
+}
+
+// For the many lookups of numbered names.
+std::map<std::string, const Entry*> index_children(const std::vector<Entry>& children) {
+  std::map<std::string, const Entry*> index;
+  for (const Entry& child : children) index.try_emplace(fold_case(child.metadata.name), &child);
+  return index;
+}
+
+// A copy is larger than `size` only by the system metadata that releases up to 0.3.0 have saved.
+// Each candidate costs a download, so only the smallest of the larger ones stay.
+void filter_by_size(std::vector<const Entry*>& candidates, uint64_t size) {
+  constexpr size_t kMaxLargerCount = 8;
+  std::vector<uint64_t> larger_sizes;
+  for (const Entry* candidate : candidates) {
+    if (candidate->get_totals().size > size) larger_sizes.push_back(candidate->get_totals().size);
+  }
+  std::ranges::sort(larger_sizes);
+  const uint64_t max_size =
+      larger_sizes.size() > kMaxLargerCount ? larger_sizes[kMaxLargerCount - 1] : UINT64_MAX;
+  std::erase_if(candidates, [&](const Entry* candidate) {
+    return candidate->get_totals().size < size || candidate->get_totals().size > max_size;
+  });
 }
 
 // Keeps the chunks of a manifest in memory, in the variants that the link `expected` names.
@@ -114,15 +139,18 @@ Task<Result<std::optional<Entry>>> GraftPoint::find_copy(const Entry& entry) con
   }
   // Each labeled copy may have left a gap in the numbers. These copies are tried last.
   const size_t labeled_count = candidates.size();
+  const auto siblings_by_name = index_children(siblings);
   size_t gap_count = 0;
   for (int number = 1; gap_count <= labeled_count; ++number) {
-    const auto sibling = find_child(siblings, format_numbered_name(entry.metadata, number));
-    if (sibling == siblings.end()) {
+    const auto sibling =
+        siblings_by_name.find(fold_case(format_numbered_name(entry.metadata, number)));
+    if (sibling == siblings_by_name.end()) {
       ++gap_count;
     } else {
-      candidates.insert(candidates.end() - static_cast<ptrdiff_t>(labeled_count), &*sibling);
+      candidates.insert(candidates.end() - static_cast<ptrdiff_t>(labeled_count), sibling->second);
     }
   }
+  filter_by_size(candidates, entry.get_totals().size);
   for (const Entry* candidate : candidates) {
     // An earlier copy that can no longer be read is no reason to omit this one.
     const Result<bool> is_same =
@@ -193,11 +221,11 @@ Task<Result<LinkPath>> GraftPoint::label_entry(WriteContext context, Entry entry
 
 Task<Result<LinkPath>> GraftPoint::insert_entry(const WriteContext& context, Entry entry,
                                                 std::string_view label) const {
-  const std::vector<Entry>& siblings = directories_.back().children;
+  const auto siblings_by_name = index_children(directories_.back().children);
   const Metadata original = entry.metadata;
   for (int number = 1;; ++number) {
     entry.metadata.name = format_numbered_name(original, number, label);
-    if (find_child(siblings, entry.metadata.name) == siblings.end()) break;
+    if (!siblings_by_name.contains(fold_case(entry.metadata.name))) break;
   }
   if (!is_valid_name(entry.metadata.name, kMaxNameSize)) {
     co_return make_error(ErrorCode::kAlreadyExists,

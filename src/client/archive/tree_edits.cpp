@@ -108,6 +108,27 @@ Task<Result<>> number_parent_directories(TreeEditor& editor, std::vector<std::st
   co_return {};
 }
 
+// Returns whether `put` has read the directory from a source. One that `--into` or `mv` has created
+// has no time, and one of S3 has attributes.
+bool is_saved_directory(const Metadata& metadata) {
+  return metadata.type == EntryType::kDirectory && metadata.modification_time &&
+         metadata.attributes.empty();
+}
+
+Task<Result<bool>> has_card(ArchiveReader& reader, Link directory, Entry card) {
+  CO_ASSIGN_OR_RETURN(Entry stored, co_await reader.open_entry({directory, ""}));
+  co_return co_await has_same_content(reader, std::move(stored), std::move(card));
+}
+
+// Adds `card` beside the stored directory `present`, unless that has the same content.
+Task<Result<>> restore_card(TreeEditor& editor, const Entry& card, Link present,
+                            std::vector<std::string>& path, std::string& numbered_path) {
+  const Result<bool> is_same = co_await has_card(editor.get_reader(), present, card);
+  if (!is_same && !is_unreadable_entry(is_same.error().code)) CO_RETURN_IF_ERROR(is_same);
+  if (is_same.value_or(false)) co_return {};
+  co_return co_await restore_whole_entry(editor, card, std::nullopt, path, numbered_path);
+}
+
 Task<Result<>> restore_entry(TreeEditor& editor, Entry before, std::optional<Entry> after,
                              std::vector<std::string> path, std::string& numbered_path) {
   if (after && is_same_entry(before, *after)) co_return {};
@@ -115,6 +136,8 @@ Task<Result<>> restore_entry(TreeEditor& editor, Entry before, std::optional<Ent
   if (before.metadata.type != EntryType::kDirectory || present == nullptr ||
       !present->is_directory())
     co_return co_await restore_whole_entry(editor, before, after, path, numbered_path);
+  if (!after && is_saved_directory(before.metadata) && is_saved_directory(present->entry.metadata))
+    co_return co_await restore_card(editor, before, {present->entry.record}, path, numbered_path);
   // They are the directory's marker in S3. Those of the root make its link unique.
   if (std::string& attributes = present->entry.metadata.attributes;
       !path.empty() && attributes == (after ? after->metadata.attributes : ""))
@@ -183,11 +206,11 @@ Task<Result<>> move_tree_entry(TreeEditor& editor, Link root, PathNames path, Pa
 }
 
 Task<Result<std::string>> restore_removed_entries(TreeEditor& editor, Link before, Link after,
-                                                  PathNames path) {
+                                                  PathNames path, PathNames new_path) {
   CO_ASSIGN_OR_RETURN(auto removed, co_await find_exact_entry(editor.get_reader(), before, path));
   CO_ASSIGN_OR_RETURN(auto kept, co_await find_exact_entry(editor.get_reader(), after, path));
   if (!removed) co_return std::string();
-  co_return co_await restore_below_parents(editor, *std::move(removed), std::move(kept), path);
+  co_return co_await restore_below_parents(editor, *std::move(removed), std::move(kept), new_path);
 }
 
 Task<Result<std::string>> merge_moved_entry(TreeEditor& editor, Entry entry, PathNames path) {

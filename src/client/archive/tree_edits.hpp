@@ -16,11 +16,11 @@ Task<Result<std::vector<std::string>>> resolve_stored_names(ArchiveReader& reade
 // `new_path`, unless one would differ from an existing name only in letter case.
 Task<Result<>> move_tree_entry(TreeEditor& editor, Link root, PathNames path, PathNames new_path);
 
-// Adds the entries at or below `path` that `before` has and `after` lacks or has replaced. One
-// whose name now has other content becomes "NAME (2)". Returns the path of the last such entry, if
-// any.
+// Adds at or below `new_path` the entries at or below `path` that `before` has and `after` lacks or
+// has replaced. A file or a saved directory whose name now has another one becomes "NAME (2)".
+// Returns the path of the last such entry, if any.
 Task<Result<std::string>> restore_removed_entries(TreeEditor& editor, Link before, Link after,
-                                                  PathNames path);
+                                                  PathNames path, PathNames new_path);
 // Adds the stored `entry` at `path` in the same way, and returns the same.
 Task<Result<std::string>> merge_moved_entry(TreeEditor& editor, Entry entry, PathNames path);
 

@@ -72,21 +72,22 @@ Task<Result<>> CatalogFollower::wait_for_records(Duration max_age, Duration time
 }
 
 Task<Result<LinkPath>> CatalogFollower::resolve_name(std::string text) {
-  const auto upload = catalog_.get_index().find_name(text.substr(0, text.find('/')));
+  const auto upload = catalog_.get_snapshot().get_index().find_name(text.substr(0, text.find('/')));
   if (upload && !*upload && !resembles_link(text)) {
     CO_RETURN_IF_ERROR(check_synchronized());
-    CO_RETURN_IF_ERROR(catalog_.get_index().check_all_decided());
+    CO_RETURN_IF_ERROR(catalog_.get_snapshot().get_index().check_all_decided());
   }
   co_return co_await resolve_in_catalog(job_, catalog_, std::move(text));
 }
 
 Link CatalogFollower::find_current_link(const Link& link) const {
-  const auto upload = get_catalog().get_index().find_link(link.to_text());
+  const auto upload = get_snapshot().get_index().find_link(link.to_text());
   return upload ? Link::from_text(upload->link()).value_or(link) : link;
 }
 
 std::optional<Link> CatalogFollower::find_pinned_project(const PinRecord& pin) const {
-  const CatalogIndex& index = get_catalog().get_index();
+  const CatalogSnapshot snapshot = get_snapshot();
+  const CatalogIndex& index = snapshot.get_index();
   const std::optional<ProjectId> id =
       pin.project_id ? pin.project_id : infer_project_id(index, pin);
   if (!id) return find_current_link(pin.offline_link);
@@ -103,8 +104,10 @@ Task<CatalogFollower::Poll> CatalogFollower::run_poll() {
     poll.has_reached_ledger = !is_ledger_unreachable_;
     if (poll.has_reached_ledger) poll.result = exchange;
   };
-  Result<> loaded = job_.get_session().renew_secrets();
-  if (loaded) loaded = co_await catalog_.poll_ledger(job_, record_exchange);
+  if (const Result<> renewed = job_.get_session().renew_secrets(); !renewed)
+    co_return Poll{poll.start_time, renewed};
+  const Result<CatalogSnapshot> loaded = co_await catalog_.load_snapshot(
+      job_, {.source = CatalogSource::kLedgerOrHome, .on_exchange = record_exchange});
   if (!loaded) poll.result = std::unexpected(loaded.error());
   co_return poll;
 }

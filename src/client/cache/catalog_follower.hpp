@@ -19,7 +19,7 @@ class CatalogFollower {
   // ledger cannot be reached. Fails if they cannot be read, or are still being read after
   // `timeout`.
   Task<Result<>> wait_for_records(Duration max_age, Duration timeout);
-  const Catalog& get_catalog() const { return catalog_; }
+  CatalogSnapshot get_snapshot() const { return catalog_.get_snapshot(); }
   bool is_ledger_unreachable() const { return is_ledger_unreachable_; }
   // Returns whether the last poll has read the ledger's whole catalog.
   bool is_synchronized() const;

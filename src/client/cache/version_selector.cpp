@@ -53,7 +53,7 @@ Task<std::optional<Link>> VersionSelector::find_pinned_version(Link current_link
       other_pins.push_back(pin);
     }
   }
-  co_return find_common_version(follower_.get_catalog().get_index(),
+  co_return find_common_version(follower_.get_snapshot().get_index(),
                                 own_pins.empty() ? other_pins : own_pins);
 }
 

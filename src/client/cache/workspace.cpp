@@ -207,11 +207,11 @@ Task<std::optional<LinkPath>> Workspace::find_pinned_name(std::string text) {
 Task<Result<LinkPath>> Workspace::resolve_followed_name(FollowedName& name) {
   if (name.project_id) {
     CO_RETURN_IF_ERROR(co_await wait_for_records(kMaxCatalogAge));
-    const Catalog& catalog = follower_->get_catalog();
-    if (const auto project = catalog.get_index().find_project(*name.project_id)) {
+    const CatalogSnapshot snapshot = follower_->get_snapshot();
+    if (const auto project = snapshot.get_index().find_project(*name.project_id)) {
       if (!follower_->is_ledger_unreachable()) {
-        CO_RETURN_IF_ERROR(catalog.check_current());
-        CO_RETURN_IF_ERROR(catalog.get_index().check_decided(project->link()));
+        CO_RETURN_IF_ERROR(snapshot.check_current());
+        CO_RETURN_IF_ERROR(snapshot.get_index().check_decided(project->link()));
       }
       co_return LinkPath::from_text(
           project->link() + name.text.substr(std::min(name.text.find('/'), name.text.size())));
@@ -219,7 +219,8 @@ Task<Result<LinkPath>> Workspace::resolve_followed_name(FollowedName& name) {
   }
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_name(name.text));
   if (follower_->is_synchronized())
-    name.project_id = follower_->get_catalog().get_index().find_project_id(location.link.to_text());
+    name.project_id =
+        follower_->get_snapshot().get_index().find_project_id(location.link.to_text());
   co_return location;
 }
 
@@ -266,7 +267,8 @@ Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
   // Unlike resolve_text, it never gives an outdated version.
   CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_location(job_, catalog_, text));
   const std::optional<ProjectId> project_id =
-      is_name(text) ? catalog_->get_index().find_project_id(location.link.to_text()) : std::nullopt;
+      is_name(text) ? catalog_->get_snapshot().get_index().find_project_id(location.link.to_text())
+                    : std::nullopt;
   location.path = normalize_path(location.path);
   CO_ASSIGN_OR_RETURN(const Entry root, co_await reader_.open_entry({.link = location.link}));
   CO_ASSIGN_OR_RETURN(const Entry entry, co_await reader_.open_entry(location));
@@ -294,7 +296,8 @@ Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
   }
   CO_RETURN_IF_ERROR(co_await pinner_->create_pin(pin, job_.get_progress()));
   for (const PinRecord& other : replaced_pins) {
-    if (co_await has_moved_files(reader_, catalog_->get_index(), other.location, location.link))
+    if (co_await has_moved_files(reader_, catalog_->get_snapshot().get_index(), other.location,
+                                 location.link))
       continue;
     CO_RETURN_IF_ERROR(co_await release_pins(std::vector(1, other)));
     job_.log_notice("this pin replaces the earlier pin of '{}'", other.name);
@@ -359,7 +362,7 @@ bool Workspace::is_pin_of_upload(const PinRecord& pin, const Link& link) const {
   // The catalog may lack `offline_link`, or list no upload for it.
   PinRecord initial_pin = pin;
   initial_pin.offline_link = link;
-  return catalog_->get_index().list_continuations(link.to_text()).size() <= 1 &&
+  return catalog_->get_snapshot().get_index().list_continuations(link.to_text()).size() <= 1 &&
          follower_->find_pinned_project(initial_pin) == current_link;
 }
 

@@ -34,6 +34,13 @@ constexpr Duration kBacklogRetryInterval = 10min;
 
 Task<Result<>> run_check(std::function<Result<>()> check) { co_return check(); }
 
+Task<CatalogChange> compute_modification(std::string link, EntryModifier modify,
+                                         const CatalogSnapshot& snapshot) {
+  CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, snapshot.get_upload(link));
+  CO_RETURN_IF_ERROR(modify(entry));
+  co_return entry;
+}
+
 // A saved chunk has the receipts of a majority, and a node in an outage's minority does not attest.
 Task<Result<>> confirm_chunk_loss(Job& job, ChunkAddress address) {
   Client& client = job.get_client();
@@ -95,11 +102,15 @@ int64_t get_revision_unix_time(const Session& session, uint64_t revision) {
                                               : kRevisionsPerSecond));
 }
 
+CatalogOperation make_modification(std::string link, EntryModifier modify) {
+  return {.compute_entry =
+              std::bind_front(compute_modification, std::move(link), std::move(modify))};
+}
+
 Catalog::Catalog(EventLoop& loop, const RecoveryKit& secrets)
-    : mutex_(loop, 1),
-      index_secret_(secrets.secret),
-      index_(secrets.secret),
-      has_all_earlier_generations_(has_all_earlier_generations(secrets)) {}
+    : mutex_(loop, 1), index_secret_(secrets.secret), snapshot_(secrets.secret) {
+  snapshot_.has_all_earlier_generations_ = has_all_earlier_generations(secrets);
+}
 
 Task<Result<Semaphore::Permit>> Catalog::try_acquire_lock(EventLoop& loop, Duration timeout) {
   auto lock = co_await run_with_timeout(loop, timeout, acquire_permit(mutex_));
@@ -116,10 +127,32 @@ Task<Result<Semaphore::Permit>> Catalog::acquire_lock(Job& job) {
       [&] { return try_acquire_lock(job.get_loop(), timeout); });
 }
 
-Task<Result<>> Catalog::synchronize(Job& job) {
-  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
-  CO_RETURN_IF_ERROR(co_await load_records(job, true));
-  co_return {};
+Task<Result<CatalogSnapshot>> Catalog::load_snapshot(Job& job, SnapshotOptions options) {
+  const bool needs_ledger = options.source == CatalogSource::kLedger;
+  std::optional<Error> ledger_error;
+  if (needs_ledger || options.on_exchange) {
+    CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+    CO_ASSIGN_OR_RETURN(ledger_error,
+                        co_await load_records(job, needs_ledger, options.on_exchange));
+  } else if (options.source == CatalogSource::kLedgerOrHome) {
+    CO_ASSIGN_OR_RETURN(ledger_error, co_await load_for_listing(job));
+  }
+  if (options.missing_records != MissingRecords::kAccept && !ledger_error) {
+    const Result<> retried = co_await retry_missing_records(job);
+    if (options.source != CatalogSource::kLedgerOrHome) CO_RETURN_IF_ERROR(retried);
+    if (!retried) ledger_error = retried.error();
+  }
+  if (options.missing_records == MissingRecords::kFail)
+    CO_RETURN_IF_ERROR(snapshot_.check_current());
+  if (options.check) {
+    const auto check = [&] { return options.check(snapshot_); };
+    CO_RETURN_IF_ERROR(co_await retry_undecided_records(
+        job, [&] { return run_check(check); }, options.default_check_duration));
+  }
+  CatalogSnapshot snapshot = snapshot_;
+  if (options.source != CatalogSource::kLoaded)
+    snapshot.exchange_ = ledger_error ? std::unexpected(*ledger_error) : Result<>();
+  co_return snapshot;
 }
 
 Task<Result<std::optional<Error>>> Catalog::load_for_listing(Job& job) {
@@ -147,45 +180,8 @@ Task<Result<std::optional<Error>>> Catalog::load_for_listing(Job& job) {
   }
 }
 
-Task<Result<CatalogStatus>> Catalog::synchronize_for_listing(Job& job) {
-  CO_ASSIGN_OR_RETURN(std::optional<Error> error, co_await load_for_listing(job));
-  if (!error) {
-    if (const Result<> retried = co_await retry_missing_records(job); !retried)
-      error = retried.error();
-  }
-  if (!error) {
-    const Result<> completeness = check_listing();
-    co_return CatalogStatus{true, count_unreadable_records(),
-                            completeness ? index_.check_all_decided() : completeness};
-  }
-  co_return CatalogStatus{
-      false, count_unreadable_records(),
-      make_error(
-          error->code == ErrorCode::kTimeout ? ErrorCode::kLedgerUnavailable : error->code,
-          "uploads from other computers may be missing: the ledger's catalog was not read: {}",
-          error->message)};
-}
-
-Task<Result<>> Catalog::poll_ledger(Job& job, ExchangeObserver on_exchange) {
-  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
-  CO_RETURN_IF_ERROR(co_await load_records(job, false, std::move(on_exchange)));
-  co_return {};
-}
-
-Task<Result<>> Catalog::load_home_records(Job& job) {
-  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
-  if (log_) {
-    CO_RETURN_IF_ERROR(co_await log_->read_home_records(job));
-  } else {
-    CO_ASSIGN_OR_RETURN(log_, co_await CatalogLog::load(job));
-  }
-  co_await adopt_home_roster(job);
-  CO_RETURN_IF_ERROR(co_await update_index(job));
-  co_return add_missing_keys(job);
-}
-
-Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_ledger,
-                                                         ExchangeObserver on_exchange) {
+Task<Result<std::optional<Error>>> Catalog::load_records(
+    Job& job, bool needs_ledger, SnapshotOptions::ExchangeObserver on_exchange) {
   if (!log_) {
     CO_ASSIGN_OR_RETURN(log_, co_await CatalogLog::load(job));
     // A team's records may need a later roster than the session has.
@@ -196,6 +192,7 @@ Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_le
   const bool is_retried = needs_ledger || job.get_options().retry_duration;
   const Result<> exchange = co_await exchange_records(
       job, is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
+  snapshot_.exchange_ = exchange;
   if (on_exchange) on_exchange(exchange);
   if (!exchange && !needs_ledger) {
     CO_RETURN_IF_ERROR(co_await log_->read_home_records(job));
@@ -205,13 +202,13 @@ Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_le
   CO_RETURN_IF_ERROR(add_missing_keys(job));
   if (exchange) {
     CO_RETURN_IF_ERROR(co_await report_missing_manifests(job));
-    if (!on_exchange) replication_ = co_await replicate_backlog(job);
-    if (!replication_) job.log_warning("{}", replication_.error().message);
+    if (!on_exchange) snapshot_.replication_ = co_await replicate_backlog(job);
+    if (!snapshot_.replication_) job.log_warning("{}", snapshot_.replication_.error().message);
     CO_RETURN_IF_ERROR(co_await update_index(job));
   } else if (needs_ledger || exchange.error().code == ErrorCode::kPermissionDenied) {
     co_return std::unexpected(exchange.error());
   }
-  if (const size_t count = count_unreadable_records(); count > 0) {
+  if (const size_t count = snapshot_.count_unreadable_records(); count > 0) {
     job.log_warning("uploads may be missing: {} of the catalog cannot be read",
                     format_count(count, "record"));
   }
@@ -228,25 +225,33 @@ Task<Result<>> Catalog::exchange_records(Job& job, std::optional<Duration> reque
 }
 
 Task<Result<>> Catalog::update_index(Job& job) {
-  const Team* team = job.get_session().get_team();
-  if (team == nullptr) {
-    CatalogLog::Records records = log_->take_new_records();
-    // A server's session has adopted the secret of a rotation.
-    const bool is_rotated = std::exchange(index_secret_, job.get_secret()) != job.get_secret();
-    if (is_rotated) {
-      index_ = CatalogIndex(index_secret_);
-      has_all_earlier_generations_ = has_all_earlier_generations(job.get_session().get_secrets());
-      records = log_->get_records();
-    }
-    if (indexing_) indexing_ = index_.add_records(std::move(records));
-    co_return indexing_&& is_rotated ? add_missing_keys(job) : indexing_;
+  if (const Team* team = job.get_session().get_team()) {
+    if (const auto version = log_->take_roster_version();
+        version && *version != team->get_roster().version())
+      CO_RETURN_IF_ERROR(co_await synchronize_team(job));
+    team_validator_.add_records(job, log_->take_new_records(), log_->get_replicated_addresses());
+    snapshot_.indexing_ = co_await team_validator_.update_index(job, snapshot_.index_);
+  } else {
+    CO_RETURN_IF_ERROR(index_own_records(job));
   }
-  if (const auto version = log_->take_roster_version();
-      version && *version != team->get_roster().version())
-    CO_RETURN_IF_ERROR(co_await synchronize_team(job));
-  team_validator_.add_records(job, log_->take_new_records(), log_->get_replicated_addresses());
-  indexing_ = co_await team_validator_.update_index(job, index_);
-  co_return indexing_;
+  snapshot_.absent_addresses_ = log_->list_absent_addresses();
+  snapshot_.untraced_address_ = log_->get_untraced_address();
+  co_return snapshot_.indexing_;
+}
+
+Result<> Catalog::index_own_records(Job& job) {
+  CatalogLog::Records records = log_->take_new_records();
+  // A server's session has adopted the secret of a rotation.
+  const bool is_rotated = std::exchange(index_secret_, job.get_secret()) != job.get_secret();
+  if (is_rotated) {
+    snapshot_.index_ = std::make_shared<CatalogIndex>(index_secret_);
+    snapshot_.has_all_earlier_generations_ =
+        has_all_earlier_generations(job.get_session().get_secrets());
+    records = log_->get_records();
+  }
+  if (snapshot_.indexing_ && !records.empty())
+    snapshot_.indexing_ = snapshot_.get_mutable_index().add_records(std::move(records));
+  return snapshot_.indexing_ && is_rotated ? add_missing_keys(job) : Result<>();
 }
 
 Task<Result<>> Catalog::report_missing_manifests(Job& job) {
@@ -277,27 +282,29 @@ Task<Result<>> Catalog::report_missing_manifests(Job& job) {
 
 Result<> Catalog::add_missing_keys(Job& job) {
   for (const Secret& secret : job.get_session().get_secrets().other_secrets) {
-    ASSIGN_OR_RETURN(const bool is_added, index_.add_missing_key(secret.derive_catalog_key()));
-    if (is_added) unrecorded_secrets_.push_back(secret);
+    if (!get_index().is_key_missing(secret.derive_catalog_key())) continue;
+    RETURN_IF_ERROR(snapshot_.get_mutable_index().add_key(secret.derive_catalog_key()));
+    unrecorded_secrets_.push_back(secret);
   }
   const Session& session = job.get_session();
   if (session.get_team() != nullptr && session.get_role() >= wire::TEAM_ROLE_WRITER)
     unrecorded_secrets_ = team_validator_.list_unpublished_secrets(*session.get_team());
-  log_->set_catalog_keys(index_.get_catalog_keys());
+  log_->set_catalog_keys(get_index().get_catalog_keys());
   return {};
 }
 
 Task<Result<>> Catalog::replicate_backlog(Job& job) {
-  if (!replication_ && backlog_failure_.job_rank == job.get_budget()->rank &&
+  if (!snapshot_.replication_ && backlog_failure_.job_rank == job.get_budget()->rank &&
       job.get_loop().get_time() < backlog_failure_.time + kBacklogRetryInterval)
-    co_return replication_;
+    co_return snapshot_.replication_;
   Result<> result;
   while (result && !unrecorded_secrets_.empty()) {
     result = co_await append_key_record(job, unrecorded_secrets_.back());
     if (result) unrecorded_secrets_.pop_back();
   }
   CO_RETURN_IF_ERROR(co_await update_index(job));
-  const Result<> stored = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
+  const Result<> stored =
+      co_await log_->replicate_backlog(job, get_index().get_decrypted_addresses());
   if (result && stored) co_return {};
   backlog_failure_ = {job.get_budget()->rank, job.get_loop().get_time()};
   co_return make_error(
@@ -322,7 +329,7 @@ Task<Result<>> Catalog::append_key_record(Job& job, Secret other_secret) {
 
 Task<Result<>> Catalog::replicate_key_records(Job& job) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
-  for (const ChunkAddress& address : index_.get_key_record_addresses())
+  for (const ChunkAddress& address : get_index().get_key_record_addresses())
     CO_RETURN_IF_ERROR(co_await log_->replicate_record(job, address));
   co_return {};
 }
@@ -330,39 +337,22 @@ Task<Result<>> Catalog::replicate_key_records(Job& job) {
 Task<Result<>> Catalog::replicate_all_records(Job& job) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
   log_->clear_replicated_addresses();
-  const Result<> result = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
+  const Result<> result =
+      co_await log_->replicate_backlog(job, get_index().get_decrypted_addresses());
   if (result) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "a catalog record was not stored again: {}",
                        result.error().message);
 }
 
 Task<Result<>> Catalog::fetch_missing_records(Job& job) {
-  if (list_missing_records().empty()) co_return {};
+  if (snapshot_.list_missing_records().empty()) co_return {};
   CO_RETURN_IF_ERROR(co_await log_->synchronize(job));
   co_return co_await update_index(job);
 }
 
-std::set<ChunkAddress> Catalog::list_missing_records() const {
-  std::set<ChunkAddress> addresses = log_->list_absent_addresses();
-  std::erase_if(addresses, std::bind_front(&CatalogIndex::is_loss_accepted, &index_));
-  return addresses;
-}
-
-std::set<ChunkAddress> Catalog::list_unknown_entries() const {
-  std::set<ChunkAddress> addresses = log_->list_absent_addresses();
-  addresses.merge(index_.list_undecrypted_entries());
-  return addresses;
-}
-
-std::set<ChunkAddress> Catalog::list_blocking_records() const {
-  std::set<ChunkAddress> addresses = list_unknown_entries();
-  std::erase_if(addresses, std::bind_front(&CatalogIndex::is_loss_accepted, &index_));
-  return addresses;
-}
-
 Task<Result<uint64_t>> Catalog::choose_revision(Job& job, size_t unknown_count) const {
   // An unknown entry has either taken the next revision, or that of an earlier time.
-  const uint64_t next_revision = index_.get_last_revision() + unknown_count + 1;
+  const uint64_t next_revision = get_index().get_last_revision() + unknown_count + 1;
   // The ledger may also have lost an entry without a trace, which another home can still return.
   if (unknown_count == 0) {
     co_return std::max(next_revision,
@@ -379,8 +369,8 @@ Task<Result<uint64_t>> Catalog::choose_revision(Job& job, size_t unknown_count) 
 Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
   CO_RETURN_IF_ERROR(job.get_session().check_role(wire::TEAM_ROLE_OWNER, "discarding a record"));
-  const std::set<ChunkAddress> addresses = list_blocking_records();
-  for (const ChunkAddress& address : list_missing_records()) {
+  const std::set<ChunkAddress> addresses = snapshot_.list_blocking_records();
+  for (const ChunkAddress& address : snapshot_.list_missing_records()) {
     const auto probe_record = [&] { return job.get_client().probe_chunk(address); };
     CO_ASSIGN_OR_RETURN(const ChunkProbe probe,
                         co_await job.get_retry_policy().run_with_retries(probe_record));
@@ -404,7 +394,7 @@ Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
   while (true) {
     team_validator_.retry_undecided_records();
     CO_RETURN_IF_ERROR(co_await update_index(job));
-    if (index_.check_all_decided()) break;
+    if (get_index().check_all_decided()) break;
     CO_ASSIGN_OR_RETURN(const size_t accepted_count, co_await accept_lost_manifests(job));
     count += accepted_count;
   }
@@ -428,7 +418,7 @@ Task<Result<size_t>> Catalog::accept_lost_manifests(Job& job) {
     }
   }
   std::erase_if(losses, [&](const auto& item) {
-    return !item.second && index_.is_loss_accepted(item.first);
+    return !item.second && get_index().is_loss_accepted(item.first);
   });
   if (losses.empty()) {
     co_return make_error(ErrorCode::kUnavailable,
@@ -459,64 +449,13 @@ Task<Result<>> Catalog::append_control_record(
   co_return {};
 }
 
-Result<> Catalog::check_listing() const {
-  RETURN_IF_ERROR(indexing_);
-  if (const auto& address = log_->get_untraced_address();
-      address && !index_.is_loss_accepted(*address)) {
-    return make_error(
-        ErrorCode::kUnavailable,
-        "uploads may be missing or outdated: the ledger was restored while many nodes were absent, "
-        "and only those may have the latest records of the catalog; wait for them, or run "
-        "`larkspur ls` on the account's other computers and then `larkspur repair --all "
-        "--accept-lost-records`; links still work");
-  }
-  if (const size_t missing_count = list_missing_records().size(); missing_count > 0) {
-    return make_error(
-        ErrorCode::kUnavailable,
-        "uploads may be missing: no node supplies {} of the catalog; run `larkspur repair --all` "
-        "on the account's other computers, and if this persists, add --accept-lost-records",
-        format_count(missing_count, "record"));
-  }
-  if (const size_t unknown_count = index_.count_unknown_team_entries(); unknown_count > 0) {
-    return make_error(
-        ErrorCode::kUnavailable,
-        "uploads may be missing: this home lacks the secret of {} of the team, which a restore of "
-        "the ledger has lost; a writer or owner who used the team before that restore must run "
-        "`larkspur ls` for it, and if no such home exists, an owner runs `larkspur repair --all "
-        "--accept-lost-records`",
-        format_count(unknown_count, "record"));
-  }
-  if (index_.get_undecrypted_count() == 0 || index_.has_all_replaced_keys() ||
-      has_all_earlier_generations_) {
-    return {};
-  }
-  return make_error(
-      ErrorCode::kCorruptData,
-      "uploads may be missing: this secret does not decrypt {} of the catalog; use the newest "
-      "recovery kit, or run `larkspur key rotate` if somebody else may have the secret",
-      format_count(index_.get_undecrypted_count(), "record"));
-}
-
-Result<> Catalog::check_current() const {
-  RETURN_IF_ERROR(check_listing());
-  const size_t count = list_blocking_records().size();
-  if (count == 0) return {};
-  return make_error(
-      ErrorCode::kCorruptData,
-      "uploads may be missing or outdated: no secret of this home decrypts {} of the catalog; run "
-      "`larkspur init --recovery-key` with the kit of the computer that has made them, or, if that "
-      "was an attacker's or is gone, `larkspur repair --all --accept-lost-records`; links still "
-      "work",
-      format_count(count, "record"));
-}
-
 Task<Result<>> Catalog::retry_missing_records(Job& job) {
   // Unlike an outage, a loss is often final, so there is no default duration.
   const Duration duration = job.get_options().retry_duration.value_or(0s);
   RunningClock clock(job.get_loop());
-  while (!list_missing_records().empty() &&
+  while (!snapshot_.list_missing_records().empty() &&
          clock.read_elapsed_time() + kRecordRetryDelay < duration) {
-    job.get_progress().set_delay_reason(check_listing().error());
+    job.get_progress().set_delay_reason(snapshot_.check_listing().error());
     const ScopeExit clear_reason([&] { job.get_progress().set_delay_reason(std::nullopt); });
     co_await sleep_for(job.get_loop(), kRecordRetryDelay);
     CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
@@ -525,18 +464,14 @@ Task<Result<>> Catalog::retry_missing_records(Job& job) {
   co_return {};
 }
 
-Task<Result<>> Catalog::wait_until_current(Job& job) {
-  CO_RETURN_IF_ERROR(co_await retry_missing_records(job));
-  co_return check_current();
-}
-
 Task<Result<>> Catalog::retry_undecided_records(Job& job, std::function<Task<Result<>>()> attempt,
                                                 Duration default_duration) {
   const Duration duration = job.get_options().retry_duration.value_or(default_duration);
   RunningClock clock(job.get_loop());
   for (Duration delay = 0s;; delay = kRecordRetryDelay) {
     const Result<> result = co_await attempt();
-    if (result || result.error().code != ErrorCode::kUnavailable || index_.check_all_decided() ||
+    if (result || result.error().code != ErrorCode::kUnavailable ||
+        get_index().check_all_decided() ||
         clock.read_elapsed_time() + kRecordRetryDelay >= duration)
       co_return result;
     job.get_progress().set_delay_reason(result.error());
@@ -550,87 +485,81 @@ Task<Result<>> Catalog::retry_undecided_records(Job& job, std::function<Task<Res
   }
 }
 
-Task<Result<>> Catalog::wait_until_decided(Job& job, std::function<Result<>()> check,
-                                           Duration default_duration) {
-  CO_RETURN_IF_ERROR(co_await wait_until_current(job));
-  co_return co_await retry_undecided_records(
-      job, [&] { return run_check(check); }, default_duration);
-}
-
-Task<Result<>> Catalog::wait_for_link(Job& job, std::string link, Duration default_duration) {
-  const auto check = [&] { return index_.check_decided(link); };
-  co_return co_await retry_undecided_records(
-      job, [&] { return run_check(check); }, default_duration);
-}
-
-Result<> Catalog::check_complete() const {
-  RETURN_IF_ERROR(check_current());
-  RETURN_IF_ERROR(index_.check_all_decided());
-  return replication_;
-}
-
 Task<Result<>> Catalog::wait_for_lease(Job& job, uint64_t lease_id) {
   EventLoop& loop = job.get_loop();
   const Duration timeout = std::clamp(job.get_options().retry_duration.value_or(kLeaseWaitTimeout),
                                       kCatalogLeaseDuration + 1s, kLeaseWaitTimeout);
   for (TimePoint change_time = loop.get_time(); loop.get_time() - change_time < timeout;) {
-    const uint64_t revision = index_.get_last_revision();
+    const uint64_t revision = get_index().get_last_revision();
     CO_ASSIGN_OR_RETURN(const bool has_lease, co_await log_->try_acquire_lease(job, lease_id));
     CO_RETURN_IF_ERROR(co_await update_index(job));
     if (has_lease) break;
-    if (index_.get_last_revision() != revision) change_time = loop.get_time();
+    if (get_index().get_last_revision() != revision) change_time = loop.get_time();
     co_await sleep_for(loop, kLeasePollInterval);
   }
   co_return {};
 }
 
-Task<Result<>> Catalog::apply_paid_change(Job& job, std::function<Task<Change>()> compute_change) {
-  co_return co_await retry_undecided_records(
-      job, [&] { return try_paid_change(job, compute_change); }, RetryPolicy::kDefaultDuration);
+Task<Result<>> Catalog::apply_operation(Job& job, CatalogOperation operation) {
+  if (!operation.id) operation.id = static_cast<OperationId>(job.get_random()());
+  CO_RETURN_IF_ERROR(co_await retry_undecided_records(
+      job, [&] { return try_operation(job, operation); }, RetryPolicy::kDefaultDuration));
+  if (operation.defers_replication) co_return {};
+  const auto lock = co_await acquire_lock(job);
+  Result<> result;
+  if (lock) {
+    result = co_await log_->replicate_appended_records(job);
+  } else {
+    result = std::unexpected(lock.error());
+  }
+  if (!result)
+    result.error().message.insert(
+        0, "the ledger has the change, and a later command stores it on the nodes: ");
+  co_return result;
 }
 
-Task<Result<>> Catalog::try_paid_change(Job& job, std::function<Task<Change>()> compute_change) {
+Task<Result<>> Catalog::try_operation(Job& job, const CatalogOperation& operation) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  if (!operation.pays_for_chunks) co_return co_await append_operation(job, operation);
   const uint64_t lease_id = job.get_random()();
   CO_RETURN_IF_ERROR(co_await wait_for_lease(job, lease_id));
   TaskScope renewal(job.get_loop());
   renewal.spawn(renew_lease(job, *log_, lease_id));
-  const Result<> result = co_await append_change(job, std::move(compute_change));
+  const Result<> result = co_await append_operation(job, operation);
   renewal.cancel_all();
   co_await log_->update_lease(job, lease_id, true);
   co_return result;
 }
 
-Task<Result<>> Catalog::apply_change(Job& job, std::function<Task<Change>()> compute_change) {
-  co_return co_await retry_undecided_records(
-      job, [&] { return try_change(job, compute_change); }, RetryPolicy::kDefaultDuration);
+Task<CatalogChange> Catalog::compute_change(const CatalogOperation& operation) {
+  const std::optional<AppliedOperation> applied = get_index().find_operation(*operation.id);
+  if (!applied) co_return co_await operation.compute_entry(snapshot_);
+  log_->mark_appended(applied->address);
+  if (!operation.complete_repetition) co_return std::nullopt;
+  co_return co_await operation.complete_repetition(snapshot_, applied->version);
 }
 
-Task<Result<>> Catalog::try_change(Job& job, std::function<Task<Change>()> compute_change) {
-  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
-  co_return co_await append_change(job, std::move(compute_change));
-}
-
-Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> compute_change) {
+Task<Result<>> Catalog::append_operation(Job& job, const CatalogOperation& operation) {
   CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
   // A cancelled call may have advanced the cursor, but not the index.
   CO_RETURN_IF_ERROR(co_await update_index(job));
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
     CO_RETURN_IF_ERROR(co_await report_missing_manifests(job));
-    CO_ASSIGN_OR_RETURN(auto entry, co_await compute_change());
+    CO_ASSIGN_OR_RETURN(auto entry, co_await compute_change(operation));
     if (!entry) co_return {};
-    const std::set<ChunkAddress> unknown_entries = list_unknown_entries();
+    const std::set<ChunkAddress> unknown_entries = snapshot_.list_unknown_entries();
     CO_ASSIGN_OR_RETURN(const uint64_t revision,
                         co_await choose_revision(job, unknown_entries.size()));
+    entry->set_operation_id(std::to_underlying(*operation.id));
     entry->set_revision(revision);
     entry->set_marked_revision(revision);
     const std::string link = entry->link();
-    if (const auto listed = index_.find_link(link);
+    if (const auto listed = get_index().find_link(link);
         listed && listed->link() == link && listed->name() == entry->name()) {
       entry->set_amendment_revision(revision);
     }
-    CO_RETURN_IF_ERROR(index_.check_decided(entry->replaced_link()));
-    CO_RETURN_IF_ERROR(index_.check_decided(link));
+    CO_RETURN_IF_ERROR(get_index().check_decided(entry->replaced_link()));
+    CO_RETURN_IF_ERROR(get_index().check_decided(link));
     CO_RETURN_IF_ERROR(
         job.get_session().check_role(wire::TEAM_ROLE_WRITER, "a change of the catalog"));
     if (job.get_session().get_role() == wire::TEAM_ROLE_WRITER)
@@ -646,39 +575,11 @@ Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> co
     CO_ASSIGN_OR_RETURN(const bool is_appended, appended);
     CO_RETURN_IF_ERROR(co_await update_index(job));
     if (!is_appended) continue;
-    if (!unknown_entries.empty()) superseded_records_[link] = unknown_entries;
+    if (!unknown_entries.empty()) snapshot_.superseded_records_[link] = unknown_entries;
     co_return {};
   }
   co_return make_error(ErrorCode::kBusy, "other computers changed the catalog {} times in a row",
                        kMaxConflictCount);
-}
-
-Task<Result<>> Catalog::apply_replicated_change(Job& job,
-                                                std::function<Task<Change>()> compute_change) {
-  CO_RETURN_IF_ERROR(co_await apply_change(job, std::move(compute_change)));
-  const auto lock = co_await acquire_lock(job);
-  Result<> result;
-  if (lock) {
-    result = co_await log_->replicate_appended_records(job);
-  } else {
-    result = std::unexpected(lock.error());
-  }
-  if (!result)
-    result.error().message.insert(
-        0, "the ledger has the change, and a later command stores it on the nodes: ");
-  co_return result;
-}
-
-Task<Result<>> Catalog::modify_upload(Job& job, std::string link, Modifier modify) {
-  co_return co_await apply_replicated_change(job,
-                                             [&] { return compute_modification(link, modify); });
-}
-
-Task<Catalog::Change> Catalog::compute_modification(const std::string& link,
-                                                    const Modifier& modify) const {
-  CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, get_upload(link));
-  CO_RETURN_IF_ERROR(modify(entry));
-  co_return entry;
 }
 
 Task<Result<>> Catalog::replicate_link(Job& job, Link link) {
@@ -689,11 +590,12 @@ Task<Result<>> Catalog::replicate_link(Job& job, Link link) {
 Task<Result<>> Catalog::store_link(Job& job, Link link) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
   CO_RETURN_IF_ERROR(co_await update_index(job));
-  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry entry, get_upload(link.to_text()));
-  CO_RETURN_IF_ERROR(co_await log_->replicate_record(job, index_.get_record_address(entry.link())));
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry entry, snapshot_.get_upload(link.to_text()));
+  CO_RETURN_IF_ERROR(
+      co_await log_->replicate_record(job, get_index().get_record_address(entry.link())));
   // Another computer may have forgotten the upload since the previous request.
   CO_RETURN_IF_ERROR(co_await update_index(job));
-  CO_RETURN_IF_ERROR(get_upload(link.to_text()));
+  CO_RETURN_IF_ERROR(snapshot_.get_upload(link.to_text()));
   // The link depends on the secret, not on the home's copy of the kit.
   if (const Result<> result = job.get_session().get_home().ensure_recovery_kit(); !result) {
     job.log_warning(
@@ -705,28 +607,14 @@ Task<Result<>> Catalog::store_link(Job& job, Link link) {
 }
 
 Task<Result<>> Catalog::confirm_link(Job& job, Link link) {
-  if (may_be_overridden(link.to_text())) CO_RETURN_IF_ERROR(co_await retry_missing_records(job));
-  if (may_be_overridden(link.to_text())) {
+  if (snapshot_.may_be_overridden(link.to_text()))
+    CO_RETURN_IF_ERROR(co_await retry_missing_records(job));
+  if (snapshot_.may_be_overridden(link.to_text())) {
     CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
     CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
   }
   CO_RETURN_IF_ERROR(co_await replicate_link(job, link));
-  co_return may_be_overridden(link.to_text()) ? check_current() : Result<>();
-}
-
-bool Catalog::may_be_overridden(const std::string& link) const {
-  const std::set<ChunkAddress> blocking = list_blocking_records();
-  const auto superseded = superseded_records_.find(link);
-  if (superseded == superseded_records_.end()) return !blocking.empty();
-  return !std::ranges::includes(superseded->second, blocking);
-}
-
-Result<wire::CatalogEntry> Catalog::get_upload(const std::string& link) const {
-  RETURN_IF_ERROR(index_.check_decided(link));
-  if (auto entry = index_.find_link(link)) return std::move(*entry);
-  return make_error(ErrorCode::kNotFound,
-                    "the link is not in this account's catalog, so the recovery key would not "
-                    "restore it; `larkspur put` of the source adds it");
+  co_return snapshot_.may_be_overridden(link.to_text()) ? snapshot_.check_current() : Result<>();
 }
 
 }  // namespace larkspur

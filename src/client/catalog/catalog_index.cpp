@@ -219,15 +219,15 @@ Result<> CatalogIndex::check_all_decided() const {
   return {};
 }
 
-Result<bool> CatalogIndex::add_missing_key(const CipherKey& key) {
+bool CatalogIndex::is_key_missing(const CipherKey& key) const {
   const auto is_decrypted = [&](const auto& item) { return can_decrypt_record(key, item.second); };
-  if (std::ranges::count(catalog_keys_, key) > 0 ||
-      std::ranges::none_of(undecrypted_records_, is_decrypted)) {
-    return false;
-  }
+  return std::ranges::count(catalog_keys_, key) == 0 &&
+         std::ranges::any_of(undecrypted_records_, is_decrypted);
+}
+
+Result<> CatalogIndex::add_key(const CipherKey& key) {
   catalog_keys_.push_back(key);
-  RETURN_IF_ERROR(add_records({}));
-  return true;
+  return add_records({});
 }
 
 void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
@@ -242,7 +242,6 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
   last_revision_ = std::max(last_revision_, entry.revision());
   wire::CatalogEntry& first_entry = first_entries_.try_emplace(entry.link(), entry).first->second;
   if (entry.revision() < first_entry.revision()) first_entry = entry;
-  if (entry.has_verdict()) verdict_entries_.try_emplace({entry.revision(), entry.link()}, entry);
   Item& item = items_[entry.link()];
   item.names[entry.revision()] = entry.is_forgotten() ? "" : entry.name();
   if (entry.amendment_revision() != entry.revision() || !entry.replaced_link().empty())

@@ -67,8 +67,6 @@ enum class UploadState { kListed, kForgotten, kReplaced };
 // each link, the entry with the highest revision counts.
 class CatalogIndex {
  public:
-  using EntryHistory = std::map<std::pair<uint64_t, std::string>, wire::CatalogEntry>;
-
   explicit CatalogIndex(const Secret& secret);
 
   // Skips the records that no known key decrypts. Fails with kUnsupportedVersion, but only for
@@ -87,8 +85,9 @@ class CatalogIndex {
   // `has_match` tells whether a listed upload has `name` now.
   Result<> check_name_decided(std::string_view name, bool has_match) const;
   Result<> check_all_decided() const;
-  // Adds `key` if it decrypts a record that no known key does, and returns whether it did.
-  Result<bool> add_missing_key(const CipherKey& key);
+  // Returns whether `key` decrypts a record that no known key does.
+  bool is_key_missing(const CipherKey& key) const;
+  Result<> add_key(const CipherKey& key);
   size_t get_undecrypted_count() const { return undecrypted_records_.size(); }
   // Returns how many records of a team are under a lost secret, and not accepted as lost.
   size_t count_unknown_team_entries() const;
@@ -115,8 +114,6 @@ class CatalogIndex {
   const std::map<std::string, wire::CatalogEntry>& get_first_entries() const {
     return first_entries_;
   }
-  // Returns each entry that has a verdict, also a superseded one, by its revision and its link.
-  const EntryHistory& get_verdict_entries() const { return verdict_entries_; }
   // Returns the latest entry before `revision` in which `link` has replaced another link, or null.
   const wire::CatalogEntry* find_replacement(const std::string& link, uint64_t revision) const;
   // Returns the revision since which the listed upload with `link` has had its present name, or 0
@@ -139,6 +136,7 @@ class CatalogIndex {
   std::optional<wire::CatalogEntry> find_project(const ProjectId& id) const;
   // The same, but also for a forgotten one.
   std::optional<wire::CatalogEntry> find_last_entry(const ProjectId& id) const;
+  bool is_same_project(const ProjectId& left_id, const ProjectId& right_id) const;
   // `put` can list a replaced link again as another project, to which find_link then leads. These
   // two are for a reference that has a link, but no ProjectId.
   //
@@ -204,7 +202,6 @@ class CatalogIndex {
   // Both results need a walk through all versions of a project. Each new entry clears them.
   mutable std::map<std::string, ProjectId> cached_project_ids_;
   mutable std::map<ProjectId, std::string> cached_last_links_;
-  EntryHistory verdict_entries_;
   std::set<std::string> undecided_links_;
   std::set<std::string> undecided_names_;  // See fold_name.
   std::set<ChunkAddress> unknown_team_entries_;

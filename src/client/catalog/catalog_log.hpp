@@ -53,6 +53,10 @@ class CatalogLog {
   Task<Result<>> replicate_record(Job& job, ChunkAddress address);
   // The same for the records that append_if_current has added.
   Task<Result<>> replicate_appended_records(Job& job);
+  // Adds a known record to those, because the answer to its append was lost.
+  void mark_appended(const ChunkAddress& address) {
+    if (!replicated_addresses_.contains(address)) appended_addresses_.insert(address);
+  }
   // Stores on nodes those of the known `addresses` that this home has not stored yet. It does not
   // wait through an outage.
   Task<Result<>> replicate_backlog(Job& job, std::set<ChunkAddress> addresses);

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "client/archive/tree_edits.hpp"
+#include "client/archive/tree_editor.hpp"
 #include "common/core/unicode.hpp"
 
 namespace larkspur {
@@ -73,22 +73,21 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
   return edits;
 }
 
-Task<Result<std::string>> find_present_path(ArchiveReader& reader, const CatalogIndex& index,
-                                            LinkPath location,
-                                            std::optional<wire::CatalogEntry> project) {
-  const std::string link = location.link.to_text();
-  if (!project) project = index.find_link(link);
-  if (!project) co_return location.path;
-  const std::vector<wire::CatalogEntry> entries = list_edits(index, project->link(), link);
-  const auto moves_unicode_name = [](const wire::CatalogEntry& entry) {
-    return entry.edit().kind() == wire::CatalogEdit::KIND_MOVE && !is_ascii(entry.edit().path());
-  };
-  if (!is_ascii(location.path) && std::ranges::any_of(entries, moves_unicode_name)) {
-    CO_ASSIGN_OR_RETURN(const auto names,
-                        co_await resolve_stored_names(reader, location.link, location.path));
-    location.path = join_path(names);
+std::string find_restored_path(const CatalogIndex& index, const std::string& link,
+                               const wire::CatalogEntry& entry) {
+  const std::string& path = entry.edit().path();
+  // The latest undo has reverted the edit that directly followed `entry`.
+  for (const wire::CatalogEntry* later = index.find_replacement(link, UINT64_MAX);
+       later != nullptr && later->revision() > entry.revision();
+       later = index.find_replacement(later->replaced_link(), later->revision())) {
+    if (find_edit(*later) == nullptr || !has_numbered_entry(later->edit())) continue;
+    const std::string& numbered_path = later->edit().new_path();
+    const std::string directory = numbered_path.substr(0, numbered_path.rfind(" ("));
+    // An undo that has numbered the very path may have restored another entry of that name.
+    if (numbered_path.ends_with(')') && path.starts_with(directory + "/"))
+      return numbered_path + path.substr(directory.size());
   }
-  co_return apply_edits(location.path, entries, project->name());
+  return path;
 }
 
 Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location) {
@@ -98,19 +97,6 @@ Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location) 
   RETURN_IF_ERROR(
       apply_edits(location.path, list_edits(index, project->link(), link), project->name()));
   return {};
-}
-
-Task<Result<>> check_still_listed(ArchiveReader& reader, const CatalogIndex& index,
-                                  LinkPath location, std::optional<wire::CatalogEntry> project) {
-  if (!project) project = index.find_link(location.link.to_text());
-  const Result<std::string> path = co_await find_present_path(reader, index, location, project);
-  if (path) co_return {};
-  if (path.error().code != ErrorCode::kNotFound) co_return std::unexpected(path.error());
-  CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(project.value().link()));
-  CO_ASSIGN_OR_RETURN(const Entry earlier, co_await reader.open_entry(location));
-  const Result<Entry> present = co_await reader.open_entry({link, location.path});
-  if (present && is_same_entry(earlier, *present)) co_return {};
-  co_return std::unexpected(path.error());
 }
 
 void clear_outdated_verdict(wire::CatalogEntry& project, std::string_view path) {

@@ -20,20 +20,15 @@ wire::CatalogEdit describe_removal(std::string path);
 std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::string link,
                                            const std::string& earliest_link = "");
 
-// Returns the path at or below which the project's present link has all of `location`. Fails as
-// check_not_removed does. `project` is one of CatalogIndex::list_continuations, by default the
-// result of find_link.
-Task<Result<std::string>> find_present_path(ArchiveReader& reader, const CatalogIndex& index,
-                                            LinkPath location,
-                                            std::optional<wire::CatalogEntry> project = {});
+// Returns the path to which an undo at `link` restores what `entry`, the first result of
+// list_edits, has removed. It differs from that edit's if a later undo has given a number to a
+// directory above.
+std::string find_restored_path(const CatalogIndex& index, const std::string& link,
+                               const wire::CatalogEntry& entry);
+
 // Fails with kNotFound if the project's present link may lack a part of `location`, whose path has
 // the stored names.
 Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location);
-// The same, but it also accepts a present link that has the very entry at that path. A removal of
-// several entries names only a directory above them all.
-Task<Result<>> check_still_listed(ArchiveReader& reader, const CatalogIndex& index,
-                                  LinkPath location,
-                                  std::optional<wire::CatalogEntry> project = {});
 
 // A verdict on a directory does not cover a change at or below `path`, but its damage remains.
 void clear_outdated_verdict(wire::CatalogEntry& project, std::string_view path);

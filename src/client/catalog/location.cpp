@@ -29,7 +29,7 @@ Task<Result<LinkPath>> resolve_link(ArchiveReader& reader, std::string text) {
 Task<Result<LinkPath>> resolve_location(Job& job, Catalog* catalog, std::string text) {
   auto location = parse_pasted_link(text);
   if (location || catalog == nullptr) co_return co_await resolve_link(job.get_reader(), text);
-  const Result<> synchronized = co_await catalog->synchronize(job);
+  const Result<CatalogSnapshot> synchronized = co_await catalog->load_snapshot(job);
   if (synchronized) co_return co_await resolve_in_catalog(job, *catalog, text);
   if (resembles_link(text)) co_return location;
   Error error = synchronized.error();
@@ -42,20 +42,30 @@ Task<Result<LinkPath>> resolve_in_catalog(Job& job, Catalog& catalog, std::strin
   auto location = parse_pasted_link(text);
   if (location) co_return co_await resolve_link(job.get_reader(), text);
   const std::string_view name = get_first_component(text);
-  const auto match = catalog.get_index().find_name(name);
+  const auto match = catalog.get_snapshot().get_index().find_name(name);
   if (match && !match->has_value() && resembles_link(text)) co_return location;
   // A missing record can be the cause of an ambiguous name, so its error takes precedence.
-  const auto check_name = [&]() -> Result<> {
-    RETURN_IF_ERROR(catalog.get_index().find_name(name));
+  const auto check_name = [&](const CatalogSnapshot& snapshot) -> Result<> {
+    RETURN_IF_ERROR(snapshot.get_index().find_name(name));
     return {};
   };
   // A server resolves names without JobOptions::retry_duration, and must answer at once.
-  CO_RETURN_IF_ERROR(co_await catalog.wait_until_decided(job, check_name, 0s));
-  CO_ASSIGN_OR_RETURN(const auto upload, catalog.get_index().find_name(name));
+  const SnapshotOptions options{CatalogSource::kLoaded, MissingRecords::kFail, check_name, 0s};
+  CO_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot, co_await catalog.load_snapshot(job, options));
+  CO_ASSIGN_OR_RETURN(const auto upload, snapshot.get_index().find_name(name));
   if (upload) co_return LinkPath::from_text(upload->link() + text.substr(name.size()));
   co_return make_error(ErrorCode::kInvalidLink,
                        "'{}' is neither a link nor a name that `larkspur ls` lists",
                        name.substr(0, kMaxQuotedWordLength));
+}
+
+Task<Result<CatalogSnapshot>> load_decided_snapshot(Job& job, Catalog& catalog, Link link,
+                                                    CatalogSource source) {
+  const auto check_link = [text = link.to_text()](const CatalogSnapshot& snapshot) {
+    return snapshot.get_index().check_decided(text);
+  };
+  return catalog.load_snapshot(
+      job, {.source = source, .check = check_link, .default_check_duration = 0s});
 }
 
 }  // namespace larkspur

@@ -15,5 +15,9 @@ Task<Result<LinkPath>> resolve_link(ArchiveReader& reader, std::string text);
 Task<Result<LinkPath>> resolve_location(Job& job, Catalog* catalog, std::string text);
 // The same for a `catalog` that the job has synchronized.
 Task<Result<LinkPath>> resolve_in_catalog(Job& job, Catalog& catalog, std::string text);
+// Returns a snapshot in which no undecided record can change the project of `link`. It waits only
+// for JobOptions::retry_duration.
+Task<Result<CatalogSnapshot>> load_decided_snapshot(Job& job, Catalog& catalog, Link link,
+                                                    CatalogSource source = CatalogSource::kLoaded);
 
 }  // namespace larkspur

@@ -90,6 +90,12 @@ std::optional<wire::CatalogEntry> CatalogIndex::find_project(const ProjectId& id
   return entry && !entry->is_forgotten() ? entry : std::nullopt;
 }
 
+bool CatalogIndex::is_same_project(const ProjectId& left_id, const ProjectId& right_id) const {
+  const std::optional<wire::CatalogEntry> left = find_last_entry(left_id);
+  const std::optional<wire::CatalogEntry> right = find_last_entry(right_id);
+  return left && right && left->link() == right->link();
+}
+
 Result<> CatalogIndex::check_decided(const ProjectId& id) const {
   const std::optional<wire::CatalogEntry> entry = find_last_entry(id);
   return entry ? check_decided(entry->link()) : Result<>();

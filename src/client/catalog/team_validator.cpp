@@ -146,7 +146,7 @@ void TeamValidator::add_records(Job& job, const std::map<ChunkAddress, std::stri
   }
 }
 
-Task<Result<>> TeamValidator::update_index(Job& job, CatalogIndex& index) {
+Task<Result<>> TeamValidator::update_index(Job& job, std::shared_ptr<CatalogIndex>& index) {
   CO_ASSIGN_OR_RETURN(const bool has_changed,
                       decryption_.decrypt_records(*job.get_session().get_team()));
   if (has_changed) is_index_current_ = false;
@@ -159,7 +159,7 @@ Task<Result<>> TeamValidator::update_index(Job& job, CatalogIndex& index) {
         replay.assumptions,
         [&](const Replacement& replacement) { return results_.at(replacement).is_extension; });
     if (!is_index_current_) continue;
-    index = std::move(replay.index);
+    index = std::make_shared<CatalogIndex>(std::move(replay.index));
     has_unindexed_records_ = false;
     undecided_records_ = std::move(replay.undecided_records);
     record_counts_ = std::move(replay.record_counts);

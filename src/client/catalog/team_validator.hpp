@@ -16,7 +16,7 @@ class TeamValidator {
                    const std::set<ChunkAddress>& verified_addresses);
   // Replaces `index` if anything has changed since the last call. Fails with kUnsupportedVersion,
   // but only for an owner's record.
-  Task<Result<>> update_index(Job& job, CatalogIndex& index);
+  Task<Result<>> update_index(Job& job, std::shared_ptr<CatalogIndex>& index);
   // Returns whether update_index has completed since the last add_records with a new record.
   bool has_indexed_all_records() const { return !has_unindexed_records_; }
   // Makes update_index request the manifests again that it could not read.

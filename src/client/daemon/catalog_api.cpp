@@ -34,7 +34,7 @@ Task<Result<Json>> list_uploads(ApiContext& context, const ApiArguments& argumen
     entries.push_back({{"name", names[index]},
                        {"type", "upload"},
                        {"encoded_location", upload.link()},
-                       {"revision", std::to_string(upload.revision())},
+                       {"project_id", listing.project_ids[index].to_hex()},
                        {"bytes", upload.size()},
                        {"unix_time_s", upload.unix_time_s()}});
   }
@@ -56,14 +56,15 @@ struct OpenedLocation {
   Entry entry;
   Json warnings = Json::array();
   std::optional<wire::CatalogEntry> project{};
+  std::string project_id{};  // In hex.
 };
 
-// The argument "revision" is that of the upload's entry when the page got `link`.
+// The argument "project_id" is that of the project in which the page has got `link`.
 Result<wire::CatalogEntry> find_shown_project(const CatalogIndex& index, const std::string& link,
                                               const ApiArguments& arguments) {
   std::vector<wire::CatalogEntry> projects;
-  if (const auto revision = arguments.require_integer("revision")) {
-    if (const auto project = index.find_continuation(link, *revision)) projects.push_back(*project);
+  if (const auto id = ProjectId::from_hex(arguments.get_text("project_id"))) {
+    if (const auto project = index.find_project(*id)) projects.push_back(*project);
   } else {
     projects = index.list_continuations(link);
   }
@@ -80,12 +81,13 @@ Task<Result<OpenedLocation>> open_location(const RequestJob& request,
   CO_ASSIGN_OR_RETURN(opened.location, LinkPath::from_text(arguments.get_text("location")));
   if (arguments.get_text("is_in_project") == "true") {
     Catalog& catalog = request.account.get_catalog();
-    CO_ASSIGN_OR_RETURN(const CatalogStatus status,
-                        co_await catalog.synchronize_for_listing(*request.job));
-    opened.warnings = format_warnings(status);
+    CO_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot,
+                        co_await catalog.load_snapshot(*request.job, kListingOptions));
+    opened.warnings = format_warnings(snapshot.get_status());
     CO_ASSIGN_OR_RETURN(
         opened.project,
-        find_shown_project(catalog.get_index(), opened.location.link.to_text(), arguments));
+        find_shown_project(snapshot.get_index(), opened.location.link.to_text(), arguments));
+    opened.project_id = snapshot.get_index().get_project_id(*opened.project).to_hex();
     CO_ASSIGN_OR_RETURN(opened.location.link, Link::from_text(opened.project->link()));
   }
   CO_ASSIGN_OR_RETURN(opened.entry, co_await request.job->get_reader().open_entry(opened.location));
@@ -107,15 +109,16 @@ Json describe_last_edit(const CatalogIndex& index, const std::string& link) {
 Task<Result<Json>> list_entries(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const OpenedLocation opened, co_await open_location(request, arguments));
-  const auto& [location, root, warnings, project] = opened;
+  const auto& [location, root, warnings, project, project_id] = opened;
   ArchiveReader& reader = request.job->get_reader();
   const std::string prefix = encode_location(location.link.to_text(), location.path);
   if (root.metadata.type != EntryType::kDirectory)
     co_return Json{{"entries", Json::array({format_entry(root, prefix)})}};
-  Json page = {{"entries", Json::array()},
-               {"warnings", warnings},
-               {"last_edit", describe_last_edit(request.account.get_catalog().get_index(),
-                                                location.link.to_text())}};
+  Json page = {
+      {"entries", Json::array()},
+      {"warnings", warnings},
+      {"last_edit", describe_last_edit(request.account.get_catalog().get_snapshot().get_index(),
+                                       location.link.to_text())}};
   DirectoryCursor cursor(reader, root, arguments.get_text("first_name"));
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await cursor.read_next());
@@ -125,7 +128,7 @@ Task<Result<Json>> list_entries(ApiContext& context, const ApiArguments& argumen
       co_return page;
     }
     page["entries"].push_back(format_entry(*entry, encode_location(prefix, entry->metadata.name)));
-    if (project) page["entries"].back()["revision"] = std::to_string(project->revision());
+    if (project) page["entries"].back()["project_id"] = project_id;
   }
 }
 
@@ -199,14 +202,16 @@ Task<Result<Json>> remove_download(ApiContext& context, const ApiArguments& argu
 
 Task<Result<Json>> format_edit(Task<Result<EditOutcome>> edit) {
   CO_ASSIGN_OR_RETURN(const EditOutcome outcome, co_await edit);
-  co_return Json{{"link", outcome.project.link()}};
+  Json result{{"link", outcome.project.link()}};
+  if (has_numbered_entry(*outcome.edit)) result["numbered_path"] = outcome.edit->new_path();
+  co_return result;
 }
 
 // Fails unless the project has the entry at "location" as the page has shown it.
 Task<Result<LinkPath>> check_shown_entry(const RequestJob& request, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const auto shown, LinkPath::from_text(arguments.get_text("location")));
   CO_ASSIGN_OR_RETURN(const Entry entry, co_await request.job->get_reader().open_entry(shown));
-  CO_RETURN_IF_ERROR(co_await request.account.get_catalog().synchronize(*request.job));
+  CO_RETURN_IF_ERROR(co_await request.account.get_catalog().load_snapshot(*request.job));
   CO_ASSIGN_OR_RETURN(const OpenedLocation present, co_await open_location(request, arguments));
   if (is_same_entry(entry, present.entry)) co_return present.location;
   co_return make_error(ErrorCode::kSourceChanged,
@@ -258,22 +263,17 @@ Task<Result<Json>> undo_edit(ApiContext& context, const ApiArguments& arguments)
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await lock_edits(context));
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const std::string link, arguments.require_text("link"));
-  Catalog& catalog = request.account.get_catalog();
-  CO_RETURN_IF_ERROR(co_await catalog.synchronize(*request.job));
-  const auto is_last_edit = [&] {
-    const auto project = catalog.get_index().find_link(link);
-    const Json edit = project ? describe_last_edit(catalog.get_index(), project->link()) : Json();
-    return !edit.is_null() && edit["link"] == link;
-  };
-  if (!is_last_edit()) {
+  CO_ASSIGN_OR_RETURN(const CatalogSnapshot snapshot,
+                      co_await request.account.get_catalog().load_snapshot(*request.job));
+  const auto project = snapshot.get_index().find_link(link);
+  const Json edit = project ? describe_last_edit(snapshot.get_index(), project->link()) : Json();
+  if (edit.is_null() || edit["link"] != link) {
     co_return make_error(
         ErrorCode::kSourceChanged,
         "nothing was done now, because that edit is already undone, or is no longer the last");
   }
-  const Result<Json> result = co_await format_edit(request.account.undo_edit(*request.job, link));
-  // That call only completes an earlier undo whose answer was lost, if there is one.
-  if (!result || !is_last_edit()) co_return result;
-  co_return co_await format_edit(request.account.undo_edit(*request.job, link));
+  co_return co_await format_edit(request.account.edit_project(
+      *request.job, {.kind = ProjectEdit::Kind::kUndo, .location = link, .operation_key = link}));
 }
 
 }  // namespace

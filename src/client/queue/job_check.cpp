@@ -54,7 +54,7 @@ class JobChecker {
     location_ = {link, record_.path()};
     CO_ASSIGN_OR_RETURN(lease_id_, co_await acquire_check_lease(loop_, home_));
     job_.get_progress().start_phase("connecting");
-    CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
+    CO_RETURN_IF_ERROR(co_await catalog_.load_snapshot(job_));
     CO_ASSIGN_OR_RETURN(selection_,
                         co_await select_verified_files(job_.get_reader(), location_, record_));
     CO_ASSIGN_OR_RETURN(const ListedFiles files, co_await find_files());
@@ -114,12 +114,13 @@ class JobChecker {
   }
 
   Task<Result<ListedFiles>> find_files() {
-    Result<ListedFiles> files = co_await find_listed_files(
-        job_.get_reader(), catalog_.get_index(), location_, selection_ ? &*selection_ : nullptr);
+    Result<ListedFiles> files =
+        co_await find_listed_files(job_.get_reader(), catalog_.get_snapshot().get_index(),
+                                   location_, selection_ ? &*selection_ : nullptr);
     if (files) check_.set_listed_path(files->path);
     if (files || files.error().code != ErrorCode::kNotFound) co_return files;
     // An unreadable record may list them again.
-    CO_RETURN_IF_ERROR(catalog_.check_current());
+    CO_RETURN_IF_ERROR(catalog_.get_snapshot().check_current());
     check_.set_result(Check::REMOVED);
     check_.clear_listed_path();
     co_return files;

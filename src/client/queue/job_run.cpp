@@ -196,6 +196,7 @@ Task<Result<>> JobRun::save_source() {
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(funds_.apply_limit(*job_, record_)));
   CO_ASSIGN_OR_RETURN(earlier_paid_amount_, co_await read_charge());
   PutOptions options = decode_put_options(record_.options());
+  if (options.project_path) options.project_id = ProjectId::from_bytes(record_.project_id());
   options.paths = {record_.source()};
   options.on_copy_started = std::bind_front(&JobRun::record_copy_start, this);
   options.on_copied = std::bind_front(&JobRun::record_copies, this);
@@ -423,6 +424,7 @@ void JobRun::record_copies(const SourceOutcome& outcome) {
 void JobRun::record_outcome(const SourceOutcome& outcome) {
   is_device_absent_ = outcome.is_device_absent;
   if (!outcome.copies.empty()) record_copies(outcome);
+  if (outcome.project_id) record_.set_project_id(outcome.project_id->to_bytes());
   if (outcome.location) {
     record_.set_link(outcome.location->link.to_text());
     record_.set_path(outcome.location->path);

@@ -57,6 +57,21 @@ TEST_F(JobRunTest, LimitCountsWhatOnlyTheJobsRecordKnowsAsPaid) {
   EXPECT_EQ(decode_error(read_job(1).error()).code, ErrorCode::kSpendingLimit);
 }
 
+TEST_F(JobRunTest, ResumedJobFollowsItsProjectThroughRename) {
+  put_sources(laptop, {.paths = {write_card("A001", 1)}, .project_path = "Film"}).result.value();
+  const int64_t id = add_job(write_card("A002", 2), make_options());
+  laptop.transports.drops_payment_requests = true;
+  world.run_for(10s);
+  ASSERT_TRUE(store->control_job(id, JobCommand::kPause, 0));
+  world.run_for(1min);
+  laptop.transports.drops_payment_requests = false;
+  ASSERT_TRUE(run_job(laptop, &Account::rename_upload, "Film", "Movie"));
+  ASSERT_TRUE(store->control_job(id, JobCommand::kResume, 0));
+  world.run_for(2min);
+  EXPECT_THAT(list_states(), ElementsAre(QueuedJob::SAVED));
+  EXPECT_THAT(list_names(laptop), ElementsAre("Movie"));
+}
+
 TEST_F(JobRunTest, CancelledJobCountsAPaymentThatIsAnsweredLater) {
   const int64_t id = add_job(write_card("A001", 1, 3 * kMiB));
   laptop.transports.drops_payment_answers = true;

@@ -10,9 +10,13 @@ constexpr Duration kRefreshInterval = 1s;
 // Below the 60 s after which tools give up on an answer.
 constexpr Duration kRefreshTimeout = 45s;
 
-Task<Result<std::optional<TreeChange>>> create_root(const wire::CatalogEntry& bucket,
-                                                    TreeEditor& /*editor*/) {
-  co_return bucket.link().empty() ? std::optional(TreeChange()) : std::nullopt;
+Task<Result<std::optional<TreeChange>>> create_root(CommitBase base) {
+  co_return base.project.link().empty() ? std::optional(TreeChange()) : std::nullopt;
+}
+
+std::pair<uint64_t, size_t> get_position(const CatalogSnapshot& snapshot) {
+  const CatalogIndex& index = snapshot.get_index();
+  return {index.get_last_revision(), index.get_decrypted_addresses().size()};
 }
 
 // The `new_path` of an edit was free before it.
@@ -45,12 +49,10 @@ Task<Result<>> BucketStore::load_catalog() {
 }
 
 // Both catalogs follow one log, but the follower may not have read the last commit yet.
-const Catalog& BucketStore::get_latest_catalog() const {
-  const auto get_position = [](const Catalog& catalog) {
-    const CatalogIndex& index = catalog.get_index();
-    return std::pair(index.get_last_revision(), index.get_decrypted_addresses().size());
-  };
-  return get_position(catalog_) > get_position(followed_catalog_) ? catalog_ : followed_catalog_;
+CatalogSnapshot BucketStore::get_snapshot() const {
+  return std::max(
+      follower_.get_snapshot(), catalog_.get_snapshot(),
+      [](const auto& left, const auto& right) { return get_position(left) < get_position(right); });
 }
 
 Task<Result<>> BucketStore::wait_for_ledger() {
@@ -71,17 +73,18 @@ Task<Outcome<>> BucketStore::refresh_catalog(Freshness freshness) {
                                ? follower_.wait_for_records(kRefreshInterval, kRefreshTimeout)
                                : wait_for_ledger();
   CO_RETURN_IF_ERROR(co_await refresh);
-  CO_RETURN_IF_ERROR(get_latest_catalog().check_current());
+  CO_RETURN_IF_ERROR(get_snapshot().check_current());
   co_return {};
 }
 
 Task<Outcome<std::vector<wire::CatalogEntry>>> BucketStore::list_buckets() {
   CO_RETURN_IF_ERROR(co_await refresh_catalog(Freshness::kRecent));
-  if (!follower_.is_ledger_unreachable()) CO_RETURN_IF_ERROR(get_index().check_all_decided());
+  if (!follower_.is_ledger_unreachable())
+    CO_RETURN_IF_ERROR(get_snapshot().get_index().check_all_decided());
   // A home without records has no last known state.
-  if (get_index().get_decrypted_addresses().empty())
+  if (get_snapshot().get_index().get_decrypted_addresses().empty())
     CO_RETURN_IF_ERROR(follower_.check_synchronized());
-  co_return get_index().list_uploads();
+  co_return get_snapshot().get_index().list_uploads();
 }
 
 Task<Outcome<wire::CatalogEntry>> BucketStore::find_bucket(std::string name, Freshness freshness) {
@@ -90,14 +93,15 @@ Task<Outcome<wire::CatalogEntry>> BucketStore::find_bucket(std::string name, Fre
   if (bucket || freshness == Freshness::kCurrent) co_return bucket;
   // Another computer may just have created it.
   CO_RETURN_IF_ERROR(co_await follower_.wait_for_records(0s, kRefreshTimeout));
-  CO_RETURN_IF_ERROR(get_latest_catalog().check_current());
+  CO_RETURN_IF_ERROR(get_snapshot().check_current());
   bucket = find_known_bucket(name);
   if (!bucket) CO_RETURN_IF_ERROR(follower_.check_synchronized());
   co_return bucket;
 }
 
 Outcome<wire::CatalogEntry> BucketStore::find_known_bucket(const std::string& name) {
-  const CatalogIndex& index = get_index();
+  const CatalogSnapshot snapshot = get_snapshot();
+  const CatalogIndex& index = snapshot.get_index();
   const std::pair version(&index, index.get_decrypted_addresses().size());
   if (std::exchange(found_version_, version) != version) found_buckets_.clear();
   if (const auto found = found_buckets_.find(name); found != found_buckets_.end())
@@ -147,12 +151,13 @@ Task<Outcome<std::vector<std::string>>> BucketStore::list_earlier_links(std::str
   std::vector<std::string> links;
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry bucket,
                       co_await find_bucket(std::move(bucket_name), Freshness::kRecent));
+  const CatalogSnapshot snapshot = get_snapshot();
   // Until then, the name may have been that of another project.
-  const uint64_t naming_revision = get_index().find_naming_revision(bucket.link());
+  const uint64_t naming_revision = snapshot.get_index().find_naming_revision(bucket.link());
   const bool is_name_younger =
       naming_revision != 0 &&
       get_revision_unix_time(job_.get_session(), naming_revision) >= unix_time_s;
-  const auto& entries = get_index().get_first_entries();
+  const auto& entries = snapshot.get_index().get_first_entries();
   // A chain of links can have a cycle.
   auto entry = entries.find(bucket.link());
   for (size_t count = 0; entry != entries.end() && count < entries.size(); ++count) {
@@ -174,9 +179,8 @@ Task<Outcome<>> BucketStore::create_bucket(std::string name) {
   if (find_known_bucket(name)) co_return {};
   if (!is_valid_name(name) || escape_text(name) != name || has_upload_id(name))
     co_return make_failure(kInvalidBucketName, "'{}' cannot be the name of a project", name);
-  CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
-  ProjectCommit commit{.change_tree = create_root, .on_saved = make_chunk_observer()};
-  commit.project.set_name(name);
+  CO_RETURN_IF_ERROR(co_await catalog_.load_snapshot(job_));
+  ProjectCommit commit{name, create_root, make_chunk_observer()};
   CO_ASSIGN_OR_RETURN(const EditOutcome outcome,
                       co_await commit_project(job_, catalog_, reader_, std::move(commit)));
   if (outcome.project.name() == name) co_return {};
@@ -197,14 +201,15 @@ Task<Outcome<>> BucketStore::delete_bucket(std::string name) {
     entry.set_is_forgotten(true);
     return {};
   };
-  CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
-  CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(job_, bucket.link(), set_forgotten));
+  CO_RETURN_IF_ERROR(co_await catalog_.load_snapshot(job_));
+  CO_RETURN_IF_ERROR(
+      co_await catalog_.apply_operation(job_, make_modification(bucket.link(), set_forgotten)));
   co_return {};
 }
 
 Task<Outcome<>> BucketStore::replicate_bucket(std::string name) {
   CO_ASSIGN_OR_RETURN(const Entry root, co_await open_bucket(std::move(name)));
-  CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
+  CO_RETURN_IF_ERROR(co_await catalog_.load_snapshot(job_));
   CO_RETURN_IF_ERROR(co_await catalog_.replicate_link(job_, {root.record}));
   co_return {};
 }
@@ -227,9 +232,10 @@ Task<Outcome<>> BucketStore::check_known_change(std::string bucket_name, const O
 Task<Outcome<>> BucketStore::apply_change(std::string bucket_name, ObjectChange change) {
   // A poll for each change would spread concurrent ones over several commits.
   for (Freshness freshness = Freshness::kRecent;; freshness = Freshness::kCurrent) {
-    CO_ASSIGN_OR_RETURN(wire::CatalogEntry bucket, co_await find_bucket(bucket_name, freshness));
-    const Outcome<> outcome =
-        co_await commits_.apply_change(bucket_name, std::move(bucket), change);
+    CO_ASSIGN_OR_RETURN(const auto bucket, co_await find_bucket(bucket_name, freshness));
+    const auto project_id = get_snapshot().get_index().find_project_id(bucket.link());
+    if (!project_id) co_return make_failure(kBucketChanged, "the bucket has just changed");
+    const Outcome<> outcome = co_await commits_.apply_change(bucket_name, *project_id, change);
     if (!outcome) outages_.record_failure(outcome.error());
     if (outcome || outcome.error().code.name != kBucketChanged.name ||
         freshness == Freshness::kCurrent)

@@ -39,8 +39,8 @@ class BucketStore {
   // bucket or its name may be younger.
   Task<Outcome<std::vector<std::string>>> list_earlier_links(std::string bucket_name,
                                                              std::string key, int64_t unix_time_s);
-  // Returns the latest index that the store has. It is valid until the caller suspends.
-  const CatalogIndex& get_index() const { return get_latest_catalog().get_index(); }
+  // Returns the latest one that the store has.
+  CatalogSnapshot get_snapshot() const;
   // Succeeds if the bucket exists.
   Task<Outcome<>> create_bucket(std::string name);
   // Forgets an empty one.
@@ -54,7 +54,6 @@ class BucketStore {
   Task<Outcome<>> replicate_bucket(std::string name);
 
  private:
-  const Catalog& get_latest_catalog() const;
   Task<Result<>> wait_for_ledger();
   Task<Outcome<>> refresh_catalog(Freshness freshness);
   Task<Outcome<wire::CatalogEntry>> find_bucket(std::string name, Freshness freshness);

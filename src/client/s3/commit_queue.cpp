@@ -75,7 +75,7 @@ Task<Result<>> write_object(TreeEditor& editor, const ObjectChange& change) {
 
 bool has_bucket_name(const CommitBase& base, const std::string& name) {
   const auto project = base.index.find_name(name);
-  return project && *project && (*project)->link() == base.bucket.link();
+  return project && *project && (*project)->link() == base.project.link();
 }
 
 // Returns whether the key of `change` exists.
@@ -130,10 +130,10 @@ CommitQueue::CommitQueue(Job& job, Catalog& catalog, ArchiveReader& reader, Batc
   tasks_.spawn(run_commits());
 }
 
-Task<Outcome<>> CommitQueue::apply_change(std::string bucket_name, wire::CatalogEntry bucket,
+Task<Outcome<>> CommitQueue::apply_change(std::string bucket_name, ProjectId project_id,
                                           ObjectChange change) {
-  const auto item = std::make_shared<Item>(std::move(bucket_name), std::move(bucket),
-                                           std::move(change), job_.get_loop().get_time());
+  const auto item = std::make_shared<Item>(std::move(bucket_name), project_id, std::move(change),
+                                           job_.get_loop().get_time());
   items_.push_back(item);
   item_added_.notify_all();
   while (!item->is_finished) co_await batch_finished_.wait();
@@ -167,15 +167,12 @@ CommitQueue::Batch CommitQueue::take_batch() {
   Batch batch;
   uint64_t size = 0;
   size_t upload_count = 0;
-  const auto find_present_link = [&](const Item& item) {
-    return catalog_.get_index().find_link(item.bucket.link()).value_or(item.bucket).link();
-  };
-  const std::string link = find_present_link(*items_.front());
+  const ProjectId project_id = items_.front()->project_id;
   // A second change of a key would drop the first one's object before it is saved.
   std::set<std::vector<std::string>> written_keys;
   for (const auto& item : std::exchange(items_, {})) {
     if (size >= kMaxBatchSize || upload_count == kMaxBatchUploadCount ||
-        find_present_link(*item) != link || written_keys.contains(item->change.key.names)) {
+        item->project_id != project_id || written_keys.contains(item->change.key.names)) {
       items_.push_back(item);
       continue;
     }
@@ -189,11 +186,10 @@ CommitQueue::Batch CommitQueue::take_batch() {
 }
 
 Task<Result<std::optional<TreeChange>>> CommitQueue::change_tree(const Batch& batch,
-                                                                 const wire::CatalogEntry& bucket,
-                                                                 TreeEditor& editor) {
+                                                                 CommitBase base) {
+  TreeEditor& editor = base.editor;
   std::optional<TreeChange> total;
   BatchSpool::Objects buffered_objects;
-  const CommitBase base{catalog_.get_index(), bucket, editor};
   std::map<std::string, bool> valid_names;  // A lookup is linear in the catalog's records.
   for (const auto& item : batch) {
     const auto [name, is_new] = valid_names.try_emplace(item->bucket_name);
@@ -219,7 +215,7 @@ Task<Result<std::optional<TreeChange>>> CommitQueue::change_tree(const Batch& ba
     if (change.object && change.object->content && change.object->content->get_size() > 0)
       buffered_objects[path] = *change.object->content;
   }
-  co_await spool_.begin_batch(bucket.name(), std::move(buffered_objects));
+  co_await spool_.begin_batch(base.project.name(), std::move(buffered_objects));
   co_return total;
 }
 
@@ -234,13 +230,11 @@ void CommitQueue::take_overdue_items(Batch& batch) {
 Task<Result<>> CommitQueue::commit_batch(const Batch& batch) {
   if (!synchronization_time_ ||
       job_.get_loop().get_time() - *synchronization_time_ >= kSynchronizationInterval) {
-    CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
+    CO_RETURN_IF_ERROR(co_await catalog_.load_snapshot(job_));
   }
-  const auto apply_batch = [&](const wire::CatalogEntry& bucket, TreeEditor& editor) {
-    return change_tree(batch, bucket, editor);
-  };
+  const auto apply_batch = [&](CommitBase base) { return change_tree(batch, base); };
   CO_RETURN_IF_ERROR(co_await commit_project(job_, catalog_, reader_,
-                                             {batch.front()->bucket, apply_batch, on_saved_}));
+                                             {batch.front()->project_id, apply_batch, on_saved_}));
   synchronization_time_ = job_.get_loop().get_time();
   co_return {};
 }

@@ -9,13 +9,6 @@ namespace larkspur::s3 {
 
 inline constexpr FailureCode kBucketChanged{kSlowDown.status, "BucketChanged"};
 
-// What a change is about to be applied to. No other change of the catalog can intervene.
-struct CommitBase {
-  const CatalogIndex& index;
-  const wire::CatalogEntry& bucket;
-  TreeEditor& editor;
-};
-
 struct ObjectChange {
   ObjectKey key;
   std::optional<EditedEntry> object{};  // Absent for a deletion.
@@ -39,16 +32,15 @@ class CommitQueue {
               StreamSink::Observer on_saved);
 
   // Returns once the change is saved and in the catalog. Cancelling does not withdraw it. Fails
-  // with kBucketChanged if `bucket_name` no longer leads to the project of `bucket`.
-  Task<Outcome<>> apply_change(std::string bucket_name, wire::CatalogEntry bucket,
-                               ObjectChange change);
+  // with kBucketChanged if `bucket_name` no longer leads to the project `project_id`.
+  Task<Outcome<>> apply_change(std::string bucket_name, ProjectId project_id, ObjectChange change);
   // Returns once the changes of `key` that were submitted before, in any bucket, have ended.
   Task<> wait_for_changes(ObjectKey key);
 
  private:
   struct Item {
     std::string bucket_name;
-    wire::CatalogEntry bucket;
+    ProjectId project_id;
     ObjectChange change;
     TimePoint arrival_time;
     std::optional<Failure> failure{};
@@ -61,9 +53,7 @@ class CommitQueue {
   Task<> wait_for_batch(size_t expected_count);
   Batch take_batch();
   void take_overdue_items(Batch& batch);
-  Task<Result<std::optional<TreeChange>>> change_tree(const Batch& batch,
-                                                      const wire::CatalogEntry& bucket,
-                                                      TreeEditor& editor);
+  Task<Result<std::optional<TreeChange>>> change_tree(const Batch& batch, CommitBase base);
 
   Job& job_;
   Catalog& catalog_;

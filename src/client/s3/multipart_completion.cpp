@@ -76,8 +76,8 @@ Task<Outcome<std::optional<Entry>>> find_completed_object(Exchange& exchange) {
     co_return *object;
   const auto upload = find_upload(exchange);
   if (!upload) co_return std::nullopt;
-  co_return co_await find_upload_object(store, list_candidate_links(store.get_index(), **upload),
-                                        request.key, id);
+  co_return co_await find_upload_object(
+      store, list_candidate_links(store.get_snapshot().get_index(), **upload), request.key, id);
 }
 
 // Refuses a second effect, and records the attempt. It keeps no reference to the upload while it
@@ -90,7 +90,7 @@ Task<Outcome<>> begin_commit(BucketStore& store, std::weak_ptr<MultipartUpload> 
                                    upload.lock()->get_record().key(), upload.lock()->get_id());
   CO_ASSIGN_OR_RETURN(const std::optional<Entry> object, co_await search);
   if (object || upload.expired() || upload.lock()->is_removed()) co_return ended;
-  Task<Result<>> write = upload.lock()->record_base_link(base.bucket.link());
+  Task<Result<>> write = upload.lock()->record_base_link(base.project.link());
   CO_RETURN_IF_ERROR(co_await write);
   co_return {};
 }

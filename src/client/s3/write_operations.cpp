@@ -29,7 +29,7 @@ Task<Outcome<>> check_copy_source(BucketStore& store, CopySource source, CommitB
   CO_ASSIGN_OR_RETURN(const auto bucket, base.index.find_name(source.bucket));
   const Outcome<ObjectKey> key = ObjectKey::from_text(source.key);
   std::optional<Entry> current;
-  if (bucket && key && bucket->link() == base.bucket.link()) {
+  if (bucket && key && bucket->link() == base.project.link()) {
     // An earlier change of the same commit counts too.
     CO_ASSIGN_OR_RETURN(const EditedEntry* const entry,
                         co_await base.editor.find_entry(key->names));

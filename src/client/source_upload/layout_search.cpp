@@ -290,14 +290,16 @@ Task<Result<std::optional<EarlierLayout>>> find_earlier_layout(Job& job, const S
   if (!source.snapshot || source.snapshot->get_entry_count() == 1) co_return std::nullopt;
   std::vector<Candidate> candidates;
   if (sum_metadata_sizes(*source.snapshot) > 0)
-    candidates = co_await list_legacy_trees(job, destination.get_catalog().get_index(), source);
+    candidates = co_await list_legacy_trees(
+        job, destination.get_catalog().get_snapshot().get_index(), source);
   CO_ASSIGN_OR_RETURN(const auto directory, co_await destination.open_directory());
   if (directory) {
     for (const Entry& entry : directory->get_children())
       candidates.push_back({entry.metadata.name, entry.get_totals().size, {entry.record}});
   }
   for (const UploadState state : {UploadState::kListed, UploadState::kForgotten}) {
-    for (const auto& upload : destination.get_catalog().get_index().list_uploads(state)) {
+    for (const auto& upload :
+         destination.get_catalog().get_snapshot().get_index().list_uploads(state)) {
       if (const auto link = Link::from_text(upload.link()))
         candidates.push_back({upload.name(), upload.size(), *link});
     }
@@ -309,7 +311,8 @@ Task<Result<std::optional<EarlierLayout>>> find_earlier_layout(Job& job, const S
   if (layout || sum_metadata_sizes(*source.snapshot) == 0) co_return layout;
   CO_ASSIGN_OR_RETURN(
       std::vector<Link> sampled_links,
-      co_await find_sampled_trees(job, destination.get_catalog().get_index(), *source.snapshot));
+      co_await find_sampled_trees(job, destination.get_catalog().get_snapshot().get_index(),
+                                  *source.snapshot));
   std::erase_if(sampled_links,
                 [&](const Link& link) { return std::ranges::count(links, link) > 0; });
   co_return co_await match_links(job.get_reader(), std::move(sampled_links), *source.snapshot);

@@ -13,12 +13,17 @@ class Committer {
       : job_(job), catalog_(catalog), reader_(reader), commit_(std::move(commit)) {}
 
   Task<Result<EditOutcome>> run_commit() {
-    CO_RETURN_IF_ERROR(co_await catalog_.wait_until_current(job_));
-    if (!commit_.command.empty()) {
-      CO_ASSIGN_OR_RETURN(unreported_edits_, co_await list_unreported_edits(job_.get_state()));
-    }
     CO_RETURN_IF_ERROR(
-        co_await catalog_.apply_paid_change(job_, [this] { return compute_entry(); }));
+        co_await catalog_.load_snapshot(job_, {CatalogSource::kLoaded, MissingRecords::kFail}));
+    CatalogOperation operation{
+        .compute_entry = std::bind_front(&Committer::compute_entry, this),
+        .complete_repetition = std::bind_front(&Committer::complete_repetition, this),
+        .pays_for_chunks = true,
+        .defers_replication = true};
+    if (!commit_.command.empty()) {
+      CO_ASSIGN_OR_RETURN(operation.id, co_await choose_edit_id(catalog_.get_snapshot()));
+    }
+    CO_RETURN_IF_ERROR(co_await catalog_.apply_operation(job_, std::move(operation)));
     if (Result<> result = co_await complete_commit(); !result) {
       result.error().message.insert(
           0, "the ledger has the change, and the same command completes it: ");
@@ -29,6 +34,29 @@ class Committer {
   }
 
  private:
+  Task<Result<OperationId>> choose_edit_id(CatalogSnapshot snapshot) {
+    const CatalogIndex& index = snapshot.get_index();
+    const ProjectId& project_id = std::get<ProjectId>(commit_.project);
+    CO_ASSIGN_OR_RETURN(earlier_edits_, co_await list_unreported_edits(job_.get_state(), index));
+    std::erase_if(earlier_edits_, [&](const UnreportedEdit& edit) {
+      return !edit.project_id || !index.is_same_project(*edit.project_id, project_id);
+    });
+    if (!commit_.operation_key.empty()) {
+      // The other members of a team cannot compute it, and so cannot use it first.
+      const CipherKey key =
+          derive_key(job_.get_session().get_own_secrets().secret.key, "operation");
+      co_return static_cast<OperationId>(
+          derive_key(derive_key(key, commit_.operation_key), commit_.command).get_prefix());
+    }
+    const auto earlier =
+        std::ranges::find(earlier_edits_, commit_.command, &UnreportedEdit::command);
+    own_edit_ = earlier != earlier_edits_.end()
+                    ? *earlier
+                    : make_unreported_edit(static_cast<OperationId>(job_.get_random()()),
+                                           project_id, commit_.command);
+    co_return own_edit_->id;
+  }
+
   Task<Result<>> complete_commit() {
     CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(outcome_.project.link()));
     CO_RETURN_IF_ERROR(co_await catalog_.replicate_link(job_, link));
@@ -37,48 +65,53 @@ class Committer {
       completions.push_back(upload->get_log().finish_upload());
     for (const Result<>& result : co_await gather(job_.get_loop(), std::move(completions)))
       CO_RETURN_IF_ERROR(result);
-    if (commit_.command.empty()) co_return {};
-    std::vector<std::string> links = written_links_;
-    for (const auto& [edit_link, command] : unreported_edits_) {
-      if (is_same_project(edit_link, outcome_.project.link())) links.push_back(edit_link);
-    }
-    co_return co_await remove_unreported_edits(job_.get_state(), std::move(links));
+    if (own_edit_) earlier_edits_.push_back(*own_edit_);
+    if (earlier_edits_.empty()) co_return {};
+    co_return co_await remove_unreported_edits(job_.get_state(), earlier_edits_);
   }
 
-  bool is_same_project(const std::string& left_link, const std::string& right_link) const {
-    const auto left = catalog_.get_index().find_link(left_link);
-    const auto right = catalog_.get_index().find_link(right_link);
-    return left && right && left->link() == right->link();
-  }
-
-  // Returns the entry that an earlier run of the command has appended to `project`, or null.
-  const wire::CatalogEntry* find_unreported_entry(const wire::CatalogEntry& project) const {
-    for (const auto& [link, command] : unreported_edits_) {
-      if (command == commit_.command && is_same_project(link, project.link()))
-        return catalog_.get_index().find_replacement(link, std::numeric_limits<uint64_t>::max());
-    }
-    return nullptr;
-  }
-
-  // If the command applies to a later change of `project`, its user may mean either. It then fails
-  // once.
-  Task<Result<>> check_repetition(const wire::CatalogEntry& earlier,
-                                  const wire::CatalogEntry& project) {
-    if (project.link() == earlier.link()) co_return {};
+  // Without an operation key, a command that also applies to a later change of `project` may mean
+  // either. It then fails once.
+  Task<Result<>> check_unambiguous(const CatalogIndex& index, const wire::CatalogEntry& earlier,
+                                   const wire::CatalogEntry& project) {
+    if (!own_edit_ || project.link() == earlier.link()) co_return {};
     if (earlier.edit().is_undo()) {
-      if (list_edits(catalog_.get_index(), project.link(), earlier.link()).empty()) co_return {};
+      if (list_edits(index, project.link(), earlier.link()).empty()) co_return {};
     } else {
       CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(project.link()));
       const Result<Entry> entry = co_await reader_.open_entry({link, earlier.edit().path()});
       if (!entry && entry.error().code == ErrorCode::kNotFound) co_return {};
       CO_RETURN_IF_ERROR(entry);
     }
-    CO_RETURN_IF_ERROR(co_await remove_unreported_edits(job_.get_state(), {earlier.link()}));
+    CO_RETURN_IF_ERROR(co_await remove_unreported_edits(job_.get_state(), {*own_edit_}));
     co_return make_error(ErrorCode::kAlreadyExists,
                          "an earlier run of this command has taken effect, and '{}' has changed "
                          "since; this run has changed nothing, and another one edits the present "
                          "version",
                          project.name());
+  }
+
+  Task<CatalogChange> complete_repetition(const CatalogSnapshot& snapshot, ProjectVersion version) {
+    // Only the ledger's answer to an attempt of this run was lost.
+    if (version.link == outcome_.project.link()) co_return co_await compute_cost_entry(snapshot);
+    const CatalogIndex& index = snapshot.get_index();
+    CO_ASSIGN_OR_RETURN(const wire::CatalogEntry project, find_project(snapshot));
+    const wire::CatalogEntry* const earlier =
+        index.find_replacement(version.link, version.revision + 1);
+    if (earlier == nullptr ||
+        !index.is_same_project(version.compute_id(), index.get_project_id(project))) {
+      if (own_edit_)
+        CO_RETURN_IF_ERROR(co_await remove_unreported_edits(job_.get_state(), {*own_edit_}));
+      co_return make_error(ErrorCode::kAlreadyExists,
+                           "this operation has changed another upload than '{}', so this run has "
+                           "changed nothing",
+                           project.name());
+    }
+    CO_RETURN_IF_ERROR(co_await check_unambiguous(index, *earlier, project));
+    job_.log_notice("an earlier run of this command has made the change, so it is not made again");
+    outcome_ = {project, earlier->edit()};
+    CO_RETURN_IF_ERROR(co_await open_sink(project.name(), {"", outcome_.edit}));
+    co_return co_await compute_cost_entry(snapshot);
   }
 
   Task<Result<>> open_sink(const std::string& project_name, const TreeChange& change) {
@@ -91,14 +124,14 @@ class Committer {
   }
 
   // For a commit that needs no further link. An attempt that has lost a conflict may have paid.
-  Task<Catalog::Change> compute_cost_entry() {
+  Task<CatalogChange> compute_cost_entry(const CatalogSnapshot& snapshot) {
     std::optional<wire::CatalogEntry> project =
-        catalog_.get_index().find_link(outcome_.project.link());
+        snapshot.get_index().find_link(outcome_.project.link());
     if (!project) co_return std::nullopt;
     const int64_t cost = project->cost();
-    CO_RETURN_IF_ERROR(co_await add_costs(*project));
+    CO_RETURN_IF_ERROR(co_await add_costs(snapshot.get_index(), *project));
     // A lost record that returns must not remove what this commit has found.
-    co_return project->cost() > cost || catalog_.has_unknown_entries() ? project : std::nullopt;
+    co_return project->cost() > cost || snapshot.has_unknown_entries() ? project : std::nullopt;
   }
 
   std::vector<std::shared_ptr<StreamSink>> list_uploads() const {
@@ -107,32 +140,34 @@ class Committer {
     return uploads;
   }
 
-  Result<wire::CatalogEntry> find_project() const {
-    RETURN_IF_ERROR(catalog_.check_current());
-    const CatalogIndex& index = catalog_.get_index();
-    if (commit_.project.link().empty()) {
-      ASSIGN_OR_RETURN(const auto existing, index.find_name(commit_.project.name()));
-      return existing.value_or(commit_.project);
-    }
-    RETURN_IF_ERROR(index.check_decided(commit_.project.link()));
-    if (auto project = index.find_continuation(commit_.project.link(), commit_.project.revision()))
+  Result<wire::CatalogEntry> find_project(const CatalogSnapshot& snapshot) const {
+    RETURN_IF_ERROR(snapshot.check_current());
+    const CatalogIndex& index = snapshot.get_index();
+    if (const auto* const name = std::get_if<std::string>(&commit_.project)) {
+      ASSIGN_OR_RETURN(auto project, index.find_name(*name));
+      if (!project) project.emplace().set_name(*name);
       return *std::move(project);
+    }
+    const ProjectId& id = std::get<ProjectId>(commit_.project);
+    RETURN_IF_ERROR(index.check_decided(id));
+    if (auto project = index.find_project(id)) return *std::move(project);
     return make_error(ErrorCode::kNotFound, "'{}' is no longer in the catalog",
-                      commit_.project.name());
+                      index.find_last_entry(id).value_or(wire::CatalogEntry()).name());
   }
 
   // A link has only one catalog entry, so each root differs from all earlier ones.
-  Task<Result<EditedEntry>> open_root(const wire::CatalogEntry& project) {
+  Task<Result<EditedEntry>> open_root(const CatalogIndex& index,
+                                      const wire::CatalogEntry& project) {
     EditedEntry root = EditedEntry::make_directory(project.name());
     std::string predecessor = project.link();
     if (predecessor.empty()) {
-      predecessor = std::to_string(catalog_.get_index().get_last_revision());
+      predecessor = std::to_string(index.get_last_revision());
     } else {
       CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(project.link()));
       CO_ASSIGN_OR_RETURN(Entry stored, co_await reader_.open_entry({link, ""}));
       root = EditedEntry::from_stored(std::move(stored));
       // Another upload may have had the link, and the same edit.
-      if (const size_t count = catalog_.get_index().count_replacements(project.link()); count > 0)
+      if (const size_t count = index.count_replacements(project.link()); count > 0)
         predecessor += fmt::format(" {}", count);
     }
     if (!root.is_directory()) {
@@ -145,8 +180,8 @@ class Committer {
     co_return root;
   }
 
-  Task<Result<>> add_costs(wire::CatalogEntry& project) const {
-    const auto& counted_charges = catalog_.get_index().get_counted_charges();
+  Task<Result<>> add_costs(const CatalogIndex& index, wire::CatalogEntry& project) const {
+    const auto& counted_charges = index.get_counted_charges();
     for (const auto& upload : list_uploads()) {
       CO_ASSIGN_OR_RETURN(
           const wire::UploadCharge charge,
@@ -159,27 +194,15 @@ class Committer {
     co_return {};
   }
 
-  Task<Catalog::Change> compute_entry() {
-    // The previous attempt has succeeded if only the ledger's answer was lost.
-    // Another computer's equal change has the same link, but not this token.
-    if (charge_token_ && catalog_.get_index().find_charged_version(*charge_token_))
-      co_return co_await compute_cost_entry();
-    CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
-    if (const wire::CatalogEntry* const earlier = find_unreported_entry(project)) {
-      const wire::CatalogEntry entry = *earlier;
-      CO_RETURN_IF_ERROR(co_await check_repetition(entry, project));
-      job_.log_notice(
-          "an earlier run of this command has made the change, so it is not made again");
-      outcome_ = {project, entry.edit()};
-      CO_RETURN_IF_ERROR(co_await open_sink(project.name(), {"", outcome_.edit}));
-      co_return co_await compute_cost_entry();
-    }
+  Task<CatalogChange> compute_entry(const CatalogSnapshot& snapshot) {
+    const CatalogIndex& index = snapshot.get_index();
+    CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project(snapshot));
     outcome_ = {project};
     file_uploads_.clear();
-    CO_ASSIGN_OR_RETURN(EditedEntry root, co_await open_root(project));
+    CO_ASSIGN_OR_RETURN(EditedEntry root, co_await open_root(index, project));
     TreeEditor editor(reader_, std::move(root));
-    CO_ASSIGN_OR_RETURN(const auto change, co_await commit_.change_tree(project, editor));
-    if (!change) co_return co_await compute_cost_entry();
+    CO_ASSIGN_OR_RETURN(const auto change, co_await commit_.change_tree({index, project, editor}));
+    if (!change) co_return co_await compute_cost_entry(snapshot);
     CO_RETURN_IF_ERROR(check_change_role(job_.get_session(), change->edit.has_value()));
     file_uploads_ = change->uploads;
     CO_RETURN_IF_ERROR(co_await open_sink(project.name(), *change));
@@ -188,7 +211,7 @@ class Committer {
     project.set_link(link.to_text());
     project.set_unix_time_s(to_unix_seconds(job_.get_loop().get_unix_time()));
     project.set_size(editor.get_root().compute_size());
-    CO_RETURN_IF_ERROR(co_await add_costs(project));
+    CO_RETURN_IF_ERROR(co_await add_costs(index, project));
     for (const auto& upload : list_uploads())
       project.set_chunk_count(project.chunk_count() + upload->get_summary().chunk_count);
     clear_outdated_verdict(project, change->path);
@@ -197,12 +220,7 @@ class Committer {
       project.mutable_edit()->set_upload_id(compute_upload_id(project));
     }
     outcome_ = {project, change->edit};
-    written_links_.push_back(project.link());
-    charge_token_ = project.further_charges().rbegin()->token();
-    if (!commit_.command.empty()) {
-      CO_RETURN_IF_ERROR(
-          co_await add_unreported_edit(job_.get_state(), project.link(), commit_.command));
-    }
+    if (own_edit_) CO_RETURN_IF_ERROR(co_await add_unreported_edit(job_.get_state(), *own_edit_));
     co_return project;
   }
 
@@ -212,9 +230,8 @@ class Committer {
   ProjectCommit commit_;
   std::shared_ptr<StreamSink> sink_;
   std::vector<std::shared_ptr<StreamSink>> file_uploads_;
-  std::map<std::string, std::string> unreported_edits_;
-  std::vector<std::string> written_links_;  // One for each attempt.
-  std::optional<int64_t> charge_token_;     // Of `sink_`.
+  std::vector<UnreportedEdit> earlier_edits_;  // Of the same project.
+  std::optional<UnreportedEdit> own_edit_;
   EditOutcome outcome_;
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <variant>
+
 #include "client/archive/tree_editor.hpp"
 #include "client/catalog/catalog.hpp"
 #include "client/source_upload/edit_outcome.hpp"
@@ -14,17 +16,25 @@ struct TreeChange {
   std::vector<std::shared_ptr<StreamSink>> uploads{};
 };
 
+// What a change is about to be applied to. No other change of the catalog can intervene.
+struct CommitBase {
+  const CatalogIndex& index;
+  const wire::CatalogEntry& project;  // A new one has no link.
+  TreeEditor& editor;
+};
+
 struct ProjectCommit {
-  // Any version of the project. Without a link, it is a new one of that name.
-  wire::CatalogEntry project;
-  // Gets the project's latest version, and runs again whenever another computer replaces that
-  // first. It returns nullopt if it has changed nothing.
-  std::function<Task<Result<std::optional<TreeChange>>>(const wire::CatalogEntry&, TreeEditor&)>
-      change_tree;
+  // An id, or the name of a project that is created unless it exists.
+  std::variant<ProjectId, std::string> project;
+  // Runs again whenever another computer replaces the project's version first. It returns nullopt
+  // if it has changed nothing.
+  std::function<Task<Result<std::optional<TreeChange>>>(CommitBase)> change_tree;
   StreamSink::Observer on_saved{};
-  // Identifies a user's edit. If its previous run in this home has taken effect without reporting
-  // that, and no other edit of the project has succeeded there since, this run only completes it.
+  // Describes a user's edit of a project with an id. The same command in this home repeats that
+  // operation, until an edit of the project has succeeded there.
   std::string command{};
+  // If not empty, the operation's id derives from it and `command`, and not from the home's state.
+  std::string operation_key{};
 };
 
 // In a team, an addition needs a writer, and any other change an owner.

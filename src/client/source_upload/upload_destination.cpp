@@ -130,21 +130,23 @@ UploadDestination UploadDestination::select_update_directory(const std::string& 
 Task<Result<std::optional<GraftPoint>>> UploadDestination::open_directory() {
   if (!project_name_) co_return std::nullopt;
   wire::CatalogEntry project;
-  CO_RETURN_IF_ERROR(co_await catalog_.wait_until_decided(job_, [&]() -> Result<> {
-    ASSIGN_OR_RETURN(project, find_project());
+  const auto check_project = [&](const CatalogSnapshot& snapshot) -> Result<> {
+    ASSIGN_OR_RETURN(project, find_project(snapshot));
     return {};
-  }));
+  };
+  CO_RETURN_IF_ERROR(co_await catalog_.load_snapshot(
+      job_, {CatalogSource::kLoaded, MissingRecords::kFail, check_project}));
   CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(job_, project, directory_path_));
   if (is_update() && !compared_directory_) compared_directory_ = point.get_stored_directory();
   co_return point;
 }
 
-Result<wire::CatalogEntry> UploadDestination::find_project() {
+Result<wire::CatalogEntry> UploadDestination::find_project(const CatalogSnapshot& snapshot) {
   // A missing record may have a later link of the project, which an addition would fork.
-  RETURN_IF_ERROR(catalog_.check_current());
+  RETURN_IF_ERROR(snapshot.check_current());
   if (project_name_->empty())
     return make_error(ErrorCode::kInvalidArgument, "--into must start with the name of a project");
-  const CatalogIndex& index = catalog_.get_index();
+  const CatalogIndex& index = snapshot.get_index();
   const auto link = Link::from_text(*project_name_);
   if (link && !project_id_) {
     RETURN_IF_ERROR(index.check_decided(link->to_text()));
@@ -183,19 +185,21 @@ Task<Result<LinkPath>> UploadDestination::add_source(const SavedSource& source) 
                                     : project_name_      ? add_to_project(source)
                                                          : add_upload(source);
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await addition);
-  listing_id_ = catalog_.get_index().find_project_id(location.link.to_text());
+  listing_id_ = catalog_.get_snapshot().get_index().find_project_id(location.link.to_text());
   if (project_name_) project_id_ = listing_id_;
   co_return location;
 }
 
 Task<Result<wire::UploadCharge>> UploadDestination::collect_charge(
     const SavedSource& source) const {
-  return collect_settled_charge(job_, source.log, catalog_.get_index().get_counted_charges());
+  co_return co_await collect_settled_charge(
+      job_, source.log, catalog_.get_snapshot().get_index().get_counted_charges());
 }
 
 Amount UploadDestination::add_charge(wire::CatalogEntry& entry,
                                      const wire::UploadCharge& charge) const {
-  const auto& counted_charges = catalog_.get_index().get_counted_charges();
+  const CatalogSnapshot snapshot = catalog_.get_snapshot();
+  const auto& counted_charges = snapshot.get_index().get_counted_charges();
   const auto counted = counted_charges.find(charge.token());
   const Amount amount =
       Amount{charge.amount()} - (counted == counted_charges.end() ? Amount() : counted->second);
@@ -207,21 +211,22 @@ Amount UploadDestination::add_charge(wire::CatalogEntry& entry,
 
 std::optional<wire::CatalogEntry> UploadDestination::reconfirm_upload(
     const wire::CatalogEntry& upload) const {
-  return catalog_.has_unknown_entries() ? std::optional(upload) : std::nullopt;
+  return catalog_.get_snapshot().has_unknown_entries() ? std::optional(upload) : std::nullopt;
 }
 
-Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource& source,
-                                                              const wire::UploadCharge& charge) {
+Task<CatalogChange> UploadDestination::compute_upload_entry(const SavedSource& source,
+                                                            const wire::UploadCharge& charge,
+                                                            const CatalogSnapshot& snapshot) {
   const std::string link = source.link->to_text();
-  CO_RETURN_IF_ERROR(catalog_.get_index().check_decided(link));
-  std::optional<wire::CatalogEntry> entry = catalog_.get_index().find_link(link);
-  if (!check_not_removed(catalog_.get_index(), {*source.link, ""})) entry.reset();
+  CO_RETURN_IF_ERROR(snapshot.get_index().check_decided(link));
+  std::optional<wire::CatalogEntry> entry = snapshot.get_index().find_link(link);
+  if (!check_not_removed(snapshot.get_index(), {*source.link, ""})) entry.reset();
   // An unreadable record may have given the upload another name.
   const bool needs_name =
       !entry || (renames_upload_ && (entry->name() != source.name ||
-                                     (entry->link() == link && catalog_.has_unknown_entries())));
+                                     (entry->link() == link && snapshot.has_unknown_entries())));
   // Such a record may also have forgotten the upload, or removed a part of it.
-  if (!needs_name && catalog_.may_be_overridden(link)) CO_RETURN_IF_ERROR(catalog_.check_current());
+  if (!needs_name && snapshot.may_be_overridden(link)) CO_RETURN_IF_ERROR(snapshot.check_current());
   if (!needs_name && entry->link() != link) co_return reconfirm_upload(*entry);
   if (!entry || entry->link() != link) {
     entry.emplace().set_link(link);
@@ -240,21 +245,27 @@ Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource&
 
 Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) {
   CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
-  CO_ASSIGN_OR_RETURN(const auto equal_link,
-                      co_await find_equal_upload(job_, catalog_.get_index(), source));
+  CO_ASSIGN_OR_RETURN(
+      const auto equal_link,
+      co_await find_equal_upload(job_, catalog_.get_snapshot().get_index(), source));
   if (equal_link) {
     const auto add_cost = [&](wire::CatalogEntry& entry) -> Result<> {
       add_charge(entry, charge);
       return {};
     };
-    if (catalog_.may_be_overridden(equal_link->to_text()))
-      CO_RETURN_IF_ERROR(co_await catalog_.wait_until_current(job_));
-    if (charge.amount() > 0 || catalog_.has_unknown_entries())
-      CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(job_, equal_link->to_text(), add_cost));
+    if (catalog_.get_snapshot().may_be_overridden(equal_link->to_text()))
+      CO_RETURN_IF_ERROR(
+          co_await catalog_.load_snapshot(job_, {CatalogSource::kLoaded, MissingRecords::kFail}));
+    if (charge.amount() > 0 || catalog_.get_snapshot().has_unknown_entries())
+      CO_RETURN_IF_ERROR(co_await catalog_.apply_operation(
+          job_, make_modification(equal_link->to_text(), add_cost)));
     co_return LinkPath{*equal_link, ""};
   }
-  CO_RETURN_IF_ERROR(
-      co_await catalog_.apply_change(job_, [&] { return compute_upload_entry(source, charge); }));
+  const auto compute_entry = [&](const CatalogSnapshot& snapshot) {
+    return compute_upload_entry(source, charge, snapshot);
+  };
+  CO_RETURN_IF_ERROR(co_await catalog_.apply_operation(
+      job_, {.compute_entry = compute_entry, .defers_replication = true}));
   co_return LinkPath{*source.link, ""};
 }
 
@@ -268,7 +279,7 @@ Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& sour
     }
     add_charge(entry, charge);
     // A repeated `put` of the same files has the same new link, and a link has only one entry.
-    if (const auto other = catalog_.get_index().find_link(source.link->to_text());
+    if (const auto other = catalog_.get_snapshot().get_index().find_link(source.link->to_text());
         other && other->link() != old_link) {
       if (other->name() != entry.name() || other->link() != source.link->to_text()) return {};
       entry.set_cost(entry.cost() + other->cost());
@@ -279,7 +290,8 @@ Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& sour
     entry.set_chunk_count(std::max(entry.chunk_count(), source.chunk_count));
     return {};
   };
-  CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(job_, old_link, replace_link));
+  CO_RETURN_IF_ERROR(
+      co_await catalog_.apply_operation(job_, make_modification(old_link, replace_link)));
   co_return LinkPath{*source.link, ""};
 }
 
@@ -316,12 +328,12 @@ Task<Result<LinkPath>> UploadDestination::write_addition(const GraftPoint& point
   co_return merge.location;
 }
 
-Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource& source,
-                                                               const Entry& root,
-                                                               LinkPath& location) {
-  CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
+Task<CatalogChange> UploadDestination::compute_project_entry(const SavedSource& source,
+                                                             const Entry& root, LinkPath& location,
+                                                             const CatalogSnapshot& snapshot) {
+  CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project(snapshot));
   if (source.is_verified == false &&
-      catalog_.get_index().was_safe_to_erase(source.copy_location.link.to_text(),
+      snapshot.get_index().was_safe_to_erase(source.copy_location.link.to_text(),
                                              source.copy_location.path)) {
     co_return make_error(ErrorCode::kAlreadyExists, "another command has verified it meanwhile");
   }
@@ -333,7 +345,7 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
   // A link has only one entry, so it must not be that of another project with the same cards. The
   // chunks of such a link are already paid.
   for (int64_t offset = 0;; ++offset) {
-    const auto other = catalog_.get_index().find_link(location.link.to_text());
+    const auto other = snapshot.get_index().find_link(location.link.to_text());
     if (!other || other->link() == project.link()) break;
     point.set_root_time({other->unix_time_s() + offset});
     CO_ASSIGN_OR_RETURN(location, co_await write_project());
@@ -352,6 +364,41 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
   co_return project;
 }
 
+Task<CatalogChange> UploadDestination::complete_addition(const SavedSource& source,
+                                                         const Entry& root, LinkPath& location,
+                                                         const CatalogSnapshot& snapshot,
+                                                         ProjectVersion version) {
+  const CatalogIndex& index = snapshot.get_index();
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry named_project, find_project(snapshot));
+  CO_RETURN_IF_ERROR(index.check_decided(version.compute_id()));
+  std::optional<wire::CatalogEntry> project = index.find_project(version.compute_id());
+  if (project && named_project.link().empty()) project_id_ = index.get_project_id(*project);
+  // Unless a move followed, the project has the source where a new addition would look for it.
+  if (!project || project_id_ != index.get_project_id(*project) || is_update() ||
+      source.is_verified || list_edits(index, project->link(), version.link).empty())
+    co_return co_await compute_project_entry(source, root, location, snapshot);
+  CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(version.link));
+  CO_ASSIGN_OR_RETURN(
+      GraftPoint point,
+      co_await GraftPoint::open(job_.get_reader(), link, project->name(), directory_path_));
+  point.set_parity_audit(parity_audit_);
+  CO_ASSIGN_OR_RETURN(location, co_await point.add_entry(source.context, root));
+  if (location.link != link || !check_not_removed(index, location))
+    co_return co_await compute_project_entry(source, root, location, snapshot);
+  job_.log_notice("an earlier run of this command has added '{}' to '{}', which was edited since",
+                  source.name, project->name());
+  CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
+  co_return add_charge(*project, charge) == Amount() ? reconfirm_upload(*project) : project;
+}
+
+OperationId UploadDestination::derive_operation_id(const SavedSource& source) const {
+  const std::string fields = fmt::format(
+      "{} {} {} {} {} {}{}", source.log.get_token(), source.link ? source.link->to_text() : "",
+      source.is_verified ? 1 + *source.is_verified : 0, source.name.size(), source.name,
+      *project_name_, directory_path_);
+  return static_cast<OperationId>(compute_sha256({"addition", fields}).get_prefix());
+}
+
 Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& source) {
   Entry root{.metadata = {.type = EntryType::kDirectory}};
   if (source.link) {
@@ -359,19 +406,28 @@ Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& sour
   }
   root.metadata.name = source.name;
   parity_audit_ = create_parity_audit(job_, source.root);
-  if (parity_audit_ && !is_update() && catalog_.check_current()) {
+  if (parity_audit_ && !is_update() && catalog_.get_snapshot().check_current()) {
     // The audit may read the whole source, so it precedes the lease. The commit reuses its results.
     CO_ASSIGN_OR_RETURN(std::optional<GraftPoint> point, co_await open_directory());
     point->set_parity_audit(parity_audit_);
     CO_RETURN_IF_ERROR(co_await point->find_copy(root));
   }
   LinkPath location;
-  const auto compute_entry = [&] { return compute_project_entry(source, root, location); };
-  Result<> result = co_await catalog_.apply_paid_change(job_, compute_entry);
+  const CatalogOperation operation{
+      .compute_entry = std::bind_front(&UploadDestination::compute_project_entry, this,
+                                       std::cref(source), std::cref(root), std::ref(location)),
+      .id = derive_operation_id(source),
+      .complete_repetition =
+          std::bind_front(&UploadDestination::complete_addition, this, std::cref(source),
+                          std::cref(root), std::ref(location)),
+      .pays_for_chunks = true,
+      .defers_replication = true};
+  Result<> result = co_await catalog_.apply_operation(job_, operation);
   // A restore of the ledger during the upload shows only now.
-  if (!result && !catalog_.check_current()) {
-    CO_RETURN_IF_ERROR(co_await catalog_.wait_until_current(job_));
-    result = co_await catalog_.apply_paid_change(job_, compute_entry);
+  if (!result && !catalog_.get_snapshot().check_current()) {
+    CO_RETURN_IF_ERROR(
+        co_await catalog_.load_snapshot(job_, {CatalogSource::kLoaded, MissingRecords::kFail}));
+    result = co_await catalog_.apply_operation(job_, operation);
   }
   CO_RETURN_IF_ERROR(result);
   co_return location;

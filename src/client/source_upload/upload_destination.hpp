@@ -48,8 +48,10 @@ class UploadDestination {
   Task<Result<std::optional<GraftPoint>>> open_directory();
 
   Catalog& get_catalog() const { return catalog_; }
-  // After add_source, returns the id of the project or upload that lists the source.
-  const std::optional<ProjectId>& get_listing_id() const { return listing_id_; }
+  // Returns that of the project once it is found, and after add_source also that of a new upload.
+  std::optional<ProjectId> get_project_id() const {
+    return listing_id_ ? listing_id_ : project_id_;
+  }
   // Returns how many chunks add_source usually stores: a project's directories and their mirror.
   uint64_t estimate_chunk_count() const { return project_name_ ? 2 : 0; }
   // Fails if add_source would refuse the project's path, so that nothing is paid first.
@@ -59,12 +61,13 @@ class UploadDestination {
 
  private:
   // The entry of a project that does not exist yet has only a name.
-  Result<wire::CatalogEntry> find_project();
+  Result<wire::CatalogEntry> find_project(const CatalogSnapshot& snapshot);
   Task<Result<LinkPath>> add_upload(const SavedSource& source);
   Task<Result<LinkPath>> replace_upload(const SavedSource& source);
   Task<Result<LinkPath>> add_to_project(const SavedSource& source);
-  Task<Catalog::Change> compute_upload_entry(const SavedSource& source,
-                                             const wire::UploadCharge& charge);
+  Task<CatalogChange> compute_upload_entry(const SavedSource& source,
+                                           const wire::UploadCharge& charge,
+                                           const CatalogSnapshot& snapshot);
   Task<Result<wire::UploadCharge>> collect_charge(const SavedSource& source) const;
   // Adds to the cost of `entry` the part of `charge` that no entry has yet, and returns that part.
   Amount add_charge(wire::CatalogEntry& entry, const wire::UploadCharge& charge) const;
@@ -77,8 +80,15 @@ class UploadDestination {
   Task<Result<LinkPath>> write_addition(const GraftPoint& point, const SavedSource& source,
                                         const Entry& root, uint64_t& added_size);
   // Stores the project with `root` in it, and sets `location` to that of `root`.
-  Task<Catalog::Change> compute_project_entry(const SavedSource& source, const Entry& root,
-                                              LinkPath& location);
+  Task<CatalogChange> compute_project_entry(const SavedSource& source, const Entry& root,
+                                            LinkPath& location, const CatalogSnapshot& snapshot);
+  // The same for an operation that has produced `version`. It adds nothing if the project still has
+  // that addition, under whatever path and name.
+  Task<CatalogChange> complete_addition(const SavedSource& source, const Entry& root,
+                                        LinkPath& location, const CatalogSnapshot& snapshot,
+                                        ProjectVersion version);
+  // All runs of one upload have the same result for the same content and destination.
+  OperationId derive_operation_id(const SavedSource& source) const;
 
   Job& job_;
   Catalog& catalog_;

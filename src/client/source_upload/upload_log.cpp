@@ -172,12 +172,15 @@ struct UploadLog::Run {
   // By id, for the other uploads of the same path or of at most this size: their chunk count when
   // this run began.
   std::map<int64_t, int64_t> similar_chunk_counts{};
+  int64_t token = 0;        // Of the row `first_id`.
   int64_t first_id = 0;     // Of the row with which this run began.
   int64_t pause_count = 0;  // Of the pauses of kMaxPauseDuration before this run.
   std::string payment_label{};
 };
 
 const std::string& UploadLog::get_payment_label() const { return run_->payment_label; }
+
+int64_t UploadLog::get_token() const { return run_->token; }
 
 Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& random,
                                                 UnfinishedUpload upload, bool is_file) {
@@ -214,6 +217,7 @@ Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& ra
           const auto token,
           database.query_integer("SELECT token FROM unfinished_uploads WHERE id = ?", {id}));
       if (upload.make_payment_label) run->payment_label = upload.make_payment_label(token.value());
+      run->token = token.value();
       run->first_id = id;
       run->pause_count = *pause_count;
       ASSIGN_OR_RETURN(

@@ -53,6 +53,8 @@ class UploadLog {
   // paused for a day since.
   std::optional<Amount> find_saved_chunk(const ChunkAddress& address) const;
   const std::string& get_payment_label() const;
+  // Returns the token of its wire::UploadCharge, which is equal in all its runs.
+  int64_t get_token() const;
   EarlierChunks& get_earlier_chunks() const { return *earlier_chunks_; }
 
   // See StripeLog.

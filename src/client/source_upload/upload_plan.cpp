@@ -55,9 +55,10 @@ Task<Result<SourceSnapshot>> select_additions(Job& job, const Source& source,
                       co_await read_comparisons(job.get_state(), source_id));
   if (const Session& session = job.get_session(); session.get_team() != nullptr)
     known.audit_key = session.get_own_secrets().secret.derive_archive_key();
-  CO_ASSIGN_OR_RETURN(known.is_damage_suspected,
-                      co_await may_lack_chunks(job, destination.get_catalog().get_index(),
-                                               point.get_root_link()->to_text()));
+  CO_ASSIGN_OR_RETURN(
+      known.is_damage_suspected,
+      co_await may_lack_chunks(job, destination.get_catalog().get_snapshot().get_index(),
+                               point.get_root_link()->to_text()));
   const Entry& directory = *point.get_stored_directory();
   StoredNames& names = destination.get_stored_names();
   // The audit of the second pass stores the lost chunks again.

@@ -178,9 +178,10 @@ Task<Result<>> confirm_catalog_entry(Job& job, Catalog& catalog, Link link) {
   CO_RETURN_IF_ERROR(co_await catalog.confirm_link(job, link));
   // A record whose loss was accepted may return and remove the card, unless an entry is later. The
   // record of the verdict does not suffice, because it is optional.
-  if (!catalog.has_unknown_entries() || !catalog.check_current()) co_return {};
-  Result<> result = co_await catalog.modify_upload(job, link.to_text(),
-                                                   [](wire::CatalogEntry&) { return Result<>(); });
+  if (!catalog.get_snapshot().has_unknown_entries() || !catalog.get_snapshot().check_current())
+    co_return {};
+  Result<> result = co_await catalog.apply_operation(
+      job, make_modification(link.to_text(), [](wire::CatalogEntry&) { return Result<>(); }));
   if (!result) {
     result.error().message.insert(
         0,
@@ -312,9 +313,10 @@ Task<CheckOutcome> EraseVerdict::check_content() {
 }
 
 Task<CheckOutcome> EraseVerdict::check_listed() {
-  CO_ASSIGN_OR_RETURN(const ListedFiles files,
-                      co_await find_listed_files(job_.get_reader(), catalog_.get_index(), location_,
-                                                 selection_ ? &*selection_ : nullptr));
+  CO_ASSIGN_OR_RETURN(
+      const ListedFiles files,
+      co_await find_listed_files(job_.get_reader(), catalog_.get_snapshot().get_index(), location_,
+                                 selection_ ? &*selection_ : nullptr));
   listed_path_ = files.path;
   const Link& link = files.location.link;
   if (std::exchange(probed_link_, link) == link || link == location_.link)

@@ -121,10 +121,11 @@ Task<std::optional<std::string>> select_path(Job& job, const wire::CatalogEntry&
 }
 
 Task<Result<>> write_verdict(Job& job, Catalog& catalog, const VerificationResult& verification) {
-  const CatalogIndex& index = catalog.get_index();
-  const auto upload = index.find_link(verification.location.link.to_text());
+  const auto upload =
+      catalog.get_snapshot().get_index().find_link(verification.location.link.to_text());
   if (!upload) co_return {};
-  CO_ASSIGN_OR_RETURN(const wire::Verdict previous, co_await find_verdict(job, index, *upload));
+  CO_ASSIGN_OR_RETURN(const wire::Verdict previous,
+                      co_await find_verdict(job, catalog.get_snapshot().get_index(), *upload));
   wire::Verdict verdict;
   verdict.set_result(verification.result);
   if (!verification.is_complete && is_good(verdict)) co_return {};
@@ -149,7 +150,7 @@ Task<Result<>> write_verdict(Job& job, Catalog& catalog, const VerificationResul
     co_return {};
   }
   // A new entry would undo a `rename` or `forget` in an unreadable record.
-  CO_RETURN_IF_ERROR(catalog.check_current());
+  CO_RETURN_IF_ERROR(catalog.get_snapshot().check_current());
   bool has_changed = false;
   const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
     has_changed = entry.link() != upload->link() ||
@@ -159,7 +160,8 @@ Task<Result<>> write_verdict(Job& job, Catalog& catalog, const VerificationResul
     *entry.mutable_verdict() = verdict;
     return {};
   };
-  const Result<> result = co_await catalog.modify_upload(job, upload->link(), set_verdict);
+  const Result<> result =
+      co_await catalog.apply_operation(job, make_modification(upload->link(), set_verdict));
   // The change is usually another card, which leaves the verified part as it was.
   if (result || !has_changed) co_return result;
   co_return co_await write_verdict(job, catalog, verification);

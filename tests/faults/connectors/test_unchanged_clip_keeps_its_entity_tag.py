@@ -20,7 +20,7 @@ def test_unchanged_clip_keeps_its_entity_tag(stack, directory):
     client = start_network(stack, directory, 5).create_client("client", 10**9)
     client.run_command("put", write_random_file(directory / "A001.mov"), "--into", "Harbour/Day1")
     log_path = directory / "gateway.log"
-    command = client.build_command("gateway", "--listen", "127.0.0.1:0")
+    command = client.build_command("gateway", "--local-names", "--listen", "127.0.0.1:0")
     stack.enter_context(run_server(command, log_path))
     pattern = "http://([^/]+)/"
     address = wait_until(lambda: re.findall(pattern, log_path.read_text()), 30, "start")[0]

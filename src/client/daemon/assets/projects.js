@@ -11,7 +11,7 @@ let viewCount = 0;
 
 // An entry of a project follows that project's later links. That of a pasted link or a search does not.
 const getLocation = (views, entry) =>
-  ({ encoded_location: entry.encoded_location, revision: entry.revision ?? "", is_in_project: views.length === 1 || isInProject(views) });
+  ({ encoded_location: entry.encoded_location, project_id: entry.project_id ?? "", is_in_project: views.length === 1 || isInProject(views) });
 
 const makeView = (views, entry) => ({
   name: entry.name,
@@ -38,8 +38,9 @@ async function fetchEntry(views, entry) {
 // A refusal may be due to a change from elsewhere, so the list is renewed in either case.
 async function editProject(views, method, parameters) {
   try {
-    await callApi(method, parameters);
+    const result = await callApi(method, parameters);
     getElement("edit-dialog").close();
+    return result;
   } finally {
     await showView(views);
   }
@@ -47,8 +48,9 @@ async function editProject(views, method, parameters) {
 
 async function undoEdit(views, edit) {
   if (!confirm(`Undo ${edit.text}?`)) return;
-  await editProject(views.slice(0, 2), "undo-edit", { link: edit.link });
-  getElement("entry-status").textContent = `Undone: ${edit.text}.`;
+  const result = await editProject(views.slice(0, 2), "undo-edit", { link: edit.link });
+  const notice = result.numbered_path ? ` Its name was in use, so it is now '${result.numbered_path}'.` : "";
+  getElement("entry-status").textContent = `Undone: ${edit.text}.${notice}`;
 }
 
 function showEditDialog(views, entry) {
