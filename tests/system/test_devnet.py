@@ -85,7 +85,7 @@ def test_standby_ledger_replaces_the_first(tmp_path, is_new_network):
             devnet.run_command("up", "--nodes", 7)
         status = devnet.run_command("up", "--nodes", 7, "--standby-ledgers", 2)
         assert [bool(standby["pid"]) for standby in status["standby_ledgers"]] == [True, True]
-        assert devnet.run_ledger_command("status")["current_replica_count"] == 7
+        assert devnet.run_ledger_command("status")["current_replica_count"] == 5
         paid_amount = devnet.client.run_command("put", "-", stdin=b"first")["paid_amount"]
 
         os.kill(status["ledger"]["pid"], signal.SIGKILL)

@@ -17,7 +17,7 @@ constexpr std::string_view kSettingsFileName = "devnet.json";
 constexpr std::string_view kIdentityFileName = "identity.json";
 constexpr std::string_view kShortEpoch = "epoch_s=30";
 constexpr size_t kBootstrapCount = 3;
-constexpr size_t kLogReplicaCount = 7;
+constexpr size_t kLogReplicaCount = 5;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kStopTimeout = 15s;
 
