@@ -101,7 +101,9 @@ def quote_address(text: str) -> str:
 
 def encode_message(type_name: str, text: str) -> bytes:
     command = ["protoc", f"--encode=larkspur.wire.{type_name}", "wire/signed.proto"]
-    return subprocess.check_output(command, input=text.encode(), cwd=REPOSITORY / "src/common/protocol")
+    return subprocess.check_output(
+        command, input=text.encode(), cwd=REPOSITORY / "src/common/protocol"
+    )
 
 
 def sign_statement(key: SigningKey, type_name: str, text: str) -> str:
