@@ -118,6 +118,20 @@ void run_gigabit_job(Simulation& simulation) {
   run_job(simulation, {.mbit_per_second = 1000, .link_duration = 80s});
 }
 
+// Nearly every chunk meets other nodes than the last hundreds did, as on 30,000 nodes.
+void run_sectioned_jobs(Simulation& simulation) {
+  for (NodeMachine& node : simulation.nodes)
+    node.host.link = draw_test_bed_link(simulation.get_random());
+  start_network(simulation, CongestionControl::kReno);
+  for (const size_t nat_entry_count : {kAssumedNatEntryCount, 2000UZ})
+    run_job(simulation,
+            {.mbit_per_second = 1000, .link_duration = 40s, .nat_entry_count = nat_entry_count});
+}
+
+void use_64_sections(FleetOptions& options, Random& /*random*/) {
+  options.world.parameters.section_depth = 6;
+}
+
 Job make_fast_job(size_t nat_entry_count) {
   return {.mbit_per_second = 10'000, .nat_entry_count = nat_entry_count};
 }
@@ -218,6 +232,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      2700},
     {"gigabit", "put and get of 10 GB at 1 Gbit/s under BBR", run_gigabit_job, 2400, 2400,
      adjust_options},
+    {"gigabit-sections", "5 GB at 1 Gbit/s in 64 sections, also with 2,000 NAT entries",
+     run_sectioned_jobs, 1600, 1600, use_64_sections},
     {"ten-gigabit-put", "80 GB at 10 Gbit/s under BBR, with 1,000,000 NAT entries",
      run_fast_put<1'000'000>, 4000, 4000, adjust_options},
     {"ten-gigabit-get", "the same for a download", run_fast_get<1'000'000>, 4000, 4000,

@@ -10,6 +10,11 @@ constexpr int kPollRoundTripCount = 3;
 // The chunks that start within this time of the end, plus that of some transfers, are urgent.
 constexpr Duration kEndDuration = 4s;
 constexpr double kEndTransferCount = 1.6;
+// An urgent chunk holds memory on all its members for as long as the client sends it.
+constexpr double kUrgentCountPerNode = 1.5;
+constexpr size_t kMinUrgentCount = 100;
+constexpr Duration kMaxCheapCopyDuration = 1s;
+constexpr uint64_t kCheapCopyDivisor = 8;
 // In a LAN, a late chunk waits for a disk or a CPU, and further routes would only add load.
 constexpr Duration kMaxLanRtt = 10ms;
 constexpr Duration kMinForwardTimeout = 6s;
@@ -29,11 +34,13 @@ ChunkSender::QueueEntry::QueueEntry(ChunkSender& sender, const ChunkAddress& bas
       base_address_(base_address),
       job_rank_(job_rank) {
   if (const auto kept = sender.kept_leads_.extract(base_address)) record_failed_delivery();
+  ++sender.entry_count_;
   ++sender.entry_counts_[job_rank];
 }
 
 ChunkSender::QueueEntry::~QueueEntry() {
   sender_.failed_entries_.remove(this);
+  --sender_.entry_count_;
   if (--sender_.entry_counts_[job_rank_] == 0) sender_.entry_counts_.erase(job_rank_);
 }
 
@@ -82,9 +89,9 @@ void ChunkSender::QueueEntry::leave_queue() {
   release_payment_turn();
 }
 
-ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, CoordinatorPool& pool,
-                         UploadScheduler& scheduler, TransferWindow& window)
-    : context_(context), caller_(caller), pool_(pool), scheduler_(scheduler), window_(window) {}
+ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, UploadScheduler& scheduler,
+                         TransferWindow& window)
+    : context_(context), caller_(caller), scheduler_(scheduler), window_(window) {}
 
 Task<Result<>> ChunkSender::refresh_view(const Job& job) {
   if (job.is_view_stale) {
@@ -135,7 +142,7 @@ Duration ChunkSender::estimate_drain_duration() const {
       std::min(chunk_count * to_seconds(window_.estimate_link_duration()), to_seconds(24h)));
 }
 
-bool ChunkSender::has_urgent_tail() const {
+bool ChunkSender::is_in_tail() const {
   const Duration rtt = window_.estimate_path_rtt();
   if (is_network_overloaded() || (rtt > 0s && rtt < kMaxLanRtt)) return false;
   const Duration tail_duration =
@@ -143,6 +150,21 @@ bool ChunkSender::has_urgent_tail() const {
       from_seconds(kEndTransferCount * to_seconds(transfer_durations_.get_smoothed_rtt()));
   return count_unsent_chunks() <=
          std::max<size_t>(window_.count_chunks(tail_duration), window_.has_steady_rate() ? 2 : 40);
+}
+
+bool ChunkSender::has_urgent_tail() const {
+  const auto node_count = static_cast<double>(scheduler_.get_table().count_known_nodes());
+  const size_t chunk_count =
+      window_.get_transfer_count() + window_.get_stages().count_chunks(Stage::kForwarding);
+  return is_in_tail() &&
+         chunk_count <=
+             std::max(kMinUrgentCount, static_cast<size_t>(kUrgentCountPerNode * node_count));
+}
+
+bool ChunkSender::are_copies_cheap() const {
+  const size_t copy_count = entry_count_ * (context_.get_parameters().group_size - 1);
+  return copy_count <= window_.count_chunks(kMaxCheapCopyDuration) &&
+         copy_count * kMaxChunkSize <= compute_surplus_limit() / kCheapCopyDivisor;
 }
 
 uint64_t ChunkSender::compute_surplus_limit() const {

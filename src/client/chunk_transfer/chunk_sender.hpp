@@ -1,6 +1,5 @@
 #pragma once
 
-#include "client/chunk_transfer/coordinator_pool.hpp"
 #include "client/chunk_transfer/group_caller.hpp"
 #include "client/chunk_transfer/transfer_window.hpp"
 
@@ -61,8 +60,8 @@ class ChunkSender {
     bool is_view_stale = false;
   };
 
-  ChunkSender(ClientContext context, GroupCaller& caller, CoordinatorPool& pool,
-              UploadScheduler& scheduler, TransferWindow& window);
+  ChunkSender(ClientContext context, GroupCaller& caller, UploadScheduler& scheduler,
+              TransferWindow& window);
 
   // Looks up the group and its receipts again if job.is_view_stale.
   Task<Result<>> refresh_view(const Job& job);
@@ -84,9 +83,14 @@ class ChunkSender {
   // Returns whether the nodes' links are the bottleneck, so that a further route only adds load.
   bool is_network_overloaded() const;
   Duration compute_forward_timeout() const;
-  // Returns whether the link will have taken the last chunk within seconds, and further routes can
+  // Returns whether the link will have taken the last chunk within seconds, and further flows can
   // help.
+  bool is_in_tail() const;
+  // The same, while the nodes hold so few of the chunks that they have memory for cut-through and
+  // copies.
   bool has_urgent_tail() const;
+  // Returns whether sending all running chunks to all their members would cost almost nothing.
+  bool are_copies_cheap() const;
   uint64_t count_unsent_chunks() const {
     return window_.count_announced_chunks() + queued_chunks_.get_used_count();
   }
@@ -107,7 +111,6 @@ class ChunkSender {
 
   ClientContext context_;
   GroupCaller& caller_;
-  CoordinatorPool& pool_;
   UploadScheduler& scheduler_;
   TransferWindow& window_;
   RttEstimator transfer_durations_;
@@ -120,6 +123,7 @@ class ChunkSender {
   TimePoint receiver_trial_time_;  // When a slow transfer may next try a second receiver.
   // Only counts the chunks that wait for the link.
   Semaphore queued_chunks_{context_.loop, std::numeric_limits<int64_t>::max()};
+  size_t entry_count_ = 0;
   std::map<size_t, size_t> entry_counts_;  // By job rank, without zeros.
   std::list<QueueEntry*> failed_entries_;  // Those with a `failed_lead_`, oldest first.
   std::map<ChunkAddress, Semaphore::Permit> kept_leads_;

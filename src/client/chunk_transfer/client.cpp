@@ -47,12 +47,10 @@ struct Client::Components {
   GroupFinder finder{context};
   chunk_transfer::GroupLocator locator{context, finder, queue_probe};
   chunk_transfer::BeaconSource beacons{context, finder};
-  chunk_transfer::CoordinatorPool coordinators{context};
-  chunk_transfer::UploadScheduler scheduler{context, upload_window,
-                                            [this] { return transport.get_dial_budget(); }};
+  chunk_transfer::UploadScheduler scheduler{context, upload_window};
   chunk_transfer::GroupCaller caller{context, locator, scheduler};
-  chunk_transfer::Quoter quoter{context, locator, caller, beacons, coordinators};
-  chunk_transfer::ChunkSender sender{context, caller, coordinators, scheduler, upload_window};
+  chunk_transfer::Quoter quoter{context, locator, caller, beacons, scheduler.get_table()};
+  chunk_transfer::ChunkSender sender{context, caller, scheduler, upload_window};
   chunk_transfer::Uploader uploader{context, beacons, quoter, sender};
   chunk_transfer::ChunkReader reader{context, locator, download_window};
   chunk_transfer::Prober prober{context, locator, reader, beacons};

@@ -18,16 +18,18 @@ constexpr uint64_t kMinChargedBytes = 32 * kKiB;
 constexpr uint64_t kDefaultSendRate = 3 * kMiB;
 // A slower node needs its uplink for the chunks that it holds.
 constexpr uint64_t kMinOutsiderSendRate = 2 * kMiB;
-constexpr size_t kFastNodeCountPerSection = 32;
+constexpr size_t kQuoteSampleCount = 8;
+constexpr size_t kConnectedSampleCount = 32;
+constexpr size_t kUnconnectedSampleCount = 8;
 constexpr double kDurationGain = 0.25;
 constexpr Duration kFailurePenalty = 20s;
 // A dial costs round trips and an entry in the router's NAT table.
 constexpr double kDialCostFactor = 1.2;
-// Below this share of the dial budget, that factor rises.
-constexpr double kAmpleDialBudget = 0.75;
+// Below this share of the dial budget, that factor rises with the third power.
+constexpr double kAmpleDialBudget = 0.55;
 // The client's bytes to a node behind NAT cross a relay, and so do its own to other such nodes.
 constexpr double kRelayedCostFactor = 8;
-// The wait for a node without credit.
+// The wait for a node without credit, or without an idle connection.
 constexpr double kExhaustedCostFactor = 1.5;
 // On a full link, the time to the handover partly measures the client's own queue.
 constexpr double kHandoverWeight = 0.5;
@@ -43,7 +45,13 @@ void CoordinatorTable::add_report(const RecordPtr& record, const Report& report)
       node.credit_bytes -= std::min(node.credit_bytes, transfer.byte_count);
   }
   if (report.bytes_per_second) node.bytes_per_second = report.bytes_per_second;
-  if (!record->is_relayed()) offer_fast_node(record);
+  if (node.bytes_per_second >= kMinOutsiderSendRate) add_coordinator(record);
+}
+
+void CoordinatorTable::add_coordinator(const RecordPtr& record) {
+  if (record->is_relayed()) return;
+  Node& node = nodes_[record->id];
+  if (!std::exchange(node.record, record)) get_section(record->id.get_prefix()).push_back(&node);
 }
 
 CoordinatorTable::Estimate CoordinatorTable::estimate_transfer(const NodeRecord& record,
@@ -54,28 +62,37 @@ CoordinatorTable::Estimate CoordinatorTable::estimate_transfer(const NodeRecord&
   if (node.health.is_backing_off(get_time()))
     return {std::numeric_limits<double>::infinity(), Admission::kBlocked};
   byte_count = std::max(byte_count, kMinChargedBytes);
-  const double cost_s = estimate_cost(record, node, node.running_bytes + byte_count);
+  double cost_s = estimate_duration(node, node.running_bytes + byte_count);
+  if (record.is_relayed()) cost_s *= kRelayedCostFactor;
+  if (!context_.transport.is_connected(record.key)) {
+    cost_s *= kDialCostFactor * compute_dial_scarcity();
+  } else if (count_incoming_transfers(node) >= node.connection_count) {
+    // Transfers that shared a connection would each hold a slot of the link, and move no more.
+    const double scarcity = compute_dial_scarcity();
+    if (scarcity > kExhaustedCostFactor)
+      return {kExhaustedCostFactor * cost_s, Admission::kBlocked};
+    cost_s *= scarcity;
+  }
   if (byte_count <= get_credit(node) && node.running_bytes + byte_count <= node.window_bytes)
     return {cost_s, Admission::kCredit};
   return {kExhaustedCostFactor * cost_s,
           node.transfers.empty() ? Admission::kProbe : Admission::kBlocked};
 }
 
-std::vector<RecordPtr> CoordinatorTable::list_fast_nodes(const AddressRange& section) const {
-  const auto entry = fast_nodes_.find(section);
-  if (entry == fast_nodes_.end()) return {};
-  const bool are_dials_scarce = get_dial_budget_() < kAmpleDialBudget;
-  std::vector<RecordPtr> records = entry->second;
-  std::erase_if(records, [&](const RecordPtr& record) {
-    return nodes_.at(record->id).bytes_per_second < kMinOutsiderSendRate &&
-           !(are_dials_scarce && context_.transport.is_connected(record->key));
-  });
-  return records;
+std::vector<RecordPtr> CoordinatorTable::sample_connected_nodes(Position address) {
+  return sample_section(address, kQuoteSampleCount, 0, 0);
 }
 
-CoordinatorTable::TransferPointer CoordinatorTable::add_transfer(const NodeId& id,
+std::vector<RecordPtr> CoordinatorTable::sample_outsiders(Position address) {
+  return sample_section(address, kConnectedSampleCount, kUnconnectedSampleCount,
+                        compute_dial_scarcity() > 1 ? 0 : kMinOutsiderSendRate);
+}
+
+CoordinatorTable::TransferPointer CoordinatorTable::add_transfer(const NodeRecord& record,
                                                                  uint64_t byte_count) {
-  Node& node = nodes_[id];
+  Node& node = nodes_[record.id];
+  if (!context_.transport.is_connected(record.key)) node.connection_count = 0;
+  node.connection_count = std::max(node.connection_count, count_incoming_transfers(node) + 1);
   byte_count = std::max(byte_count, kMinChargedBytes);
   const uint64_t credit_bytes = get_credit(node);
   node.credit_bytes = credit_bytes - std::min(credit_bytes, byte_count);
@@ -147,31 +164,52 @@ void CoordinatorTable::add_duration(Node& node, double duration_s) {
   node.duration_time = get_time();
 }
 
-double CoordinatorTable::estimate_cost(const NodeRecord& record, const Node& node,
-                                       uint64_t queued_bytes) const {
-  const uint64_t member_bytes = (context_.get_parameters().group_size - 1) * queued_bytes;
-  double cost_s = get_recent_duration(node).value_or(to_seconds(durations_.get_smoothed_rtt())) +
-                  static_cast<double>(member_bytes) /
-                      static_cast<double>(node.bytes_per_second.value_or(kDefaultSendRate));
-  if (!context_.transport.is_connected(record.key)) {
-    const double scarcity =
-        kAmpleDialBudget / std::clamp(get_dial_budget_(), 0.1, kAmpleDialBudget);
-    cost_s *= kDialCostFactor * scarcity * scarcity;
-  }
-  return record.is_relayed() ? kRelayedCostFactor * cost_s : cost_s;
+size_t CoordinatorTable::count_incoming_transfers(const Node& node) {
+  return std::ranges::count_if(node.transfers,
+                               [](const Transfer& transfer) { return !transfer.handover_time; });
 }
 
-void CoordinatorTable::offer_fast_node(const RecordPtr& record) {
-  std::vector<RecordPtr>& records = fast_nodes_[AddressRange::from_prefix(
-      record->id.get_prefix(), context_.get_parameters().section_depth)];
-  std::erase_if(records, [&](const RecordPtr& other) { return other->id == record->id; });
-  records.push_back(record);
-  if (records.size() <= kFastNodeCountPerSection) return;
-  std::vector<double> costs;
-  costs.reserve(records.size());
-  for (const RecordPtr& other : records)
-    costs.push_back(estimate_cost(*other, nodes_.at(other->id), kMaxChunkSize));
-  records.erase(records.begin() + (std::ranges::max_element(costs) - costs.begin()));
+double CoordinatorTable::compute_dial_scarcity() const {
+  const double ratio =
+      kAmpleDialBudget / std::clamp(context_.transport.get_dial_budget(), 0.1, kAmpleDialBudget);
+  return ratio * ratio * ratio;
+}
+
+double CoordinatorTable::estimate_duration(const Node& node, uint64_t queued_bytes) const {
+  const uint64_t member_bytes = (context_.get_parameters().group_size - 1) * queued_bytes;
+  return get_recent_duration(node).value_or(to_seconds(durations_.get_smoothed_rtt())) +
+         static_cast<double>(member_bytes) /
+             static_cast<double>(node.bytes_per_second.value_or(kDefaultSendRate));
+}
+
+std::deque<CoordinatorTable::Node*>& CoordinatorTable::get_section(Position position) {
+  return sections_[AddressRange::from_prefix(position, context_.get_parameters().section_depth)];
+}
+
+std::vector<RecordPtr> CoordinatorTable::sample_section(Position address, size_t connected_count,
+                                                        size_t unconnected_count,
+                                                        uint64_t min_send_rate) {
+  std::deque<Node*>& section = get_section(address);
+  std::vector<RecordPtr> records;
+  for (size_t count = section.size(); count > 0 && connected_count > 0; --count) {
+    Node& node = *section.front();
+    section.pop_front();
+    const uint64_t send_rate = node.bytes_per_second.value_or(0);
+    const bool is_connected = context_.transport.is_connected(node.record->key);
+    if (!is_connected && send_rate < kMinOutsiderSendRate) {
+      node.record = nullptr;
+      continue;
+    }
+    section.push_back(&node);
+    size_t& remaining_count = is_connected ? connected_count : unconnected_count;
+    if (remaining_count == 0 || send_rate < min_send_rate) continue;
+    --remaining_count;
+    records.push_back(node.record);
+  }
+  // A pass over the whole section has not rotated it.
+  if (connected_count > 0 && !section.empty())
+    std::ranges::rotate(section, section.begin() + std::ssize(section) / 7);
+  return records;
 }
 
 }  // namespace larkspur::chunk_transfer

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 #include <unordered_map>
@@ -38,20 +39,21 @@ class CoordinatorTable {
     Admission admission;
   };
 
-  // See Transport::get_dial_budget.
-  using DialBudgetFunction = std::function<double()>;
-
-  CoordinatorTable(const NetworkContext& context, DialBudgetFunction get_dial_budget)
-      : context_(context), get_dial_budget_(std::move(get_dial_budget)) {}
+  explicit CoordinatorTable(const NetworkContext& context) : context_(context) {}
 
   void add_report(const RecordPtr& record, const Report& report);
   Estimate estimate_transfer(const NodeRecord& record, uint64_t byte_count) const;
-  // Returns the nodes of `section` that are worth the extra copy of a coordinator that is no
-  // holder.
-  std::vector<RecordPtr> list_fast_nodes(const AddressRange& section) const;
+  // Adds a node that has just coordinated a request, and whose connection can serve its section.
+  void add_coordinator(const RecordPtr& record);
+  // Both return a rotating sample of the section of `address`. The first has connected nodes. The
+  // second has those that are worth the extra copy of a coordinator that is no holder: the fast
+  // ones, and while dials are scarce any connected one.
+  std::vector<RecordPtr> sample_connected_nodes(Position address);
+  std::vector<RecordPtr> sample_outsiders(Position address);
+  size_t count_known_nodes() const { return nodes_.size(); }
 
   // Takes `byte_count` from the node's credit.
-  TransferPointer add_transfer(const NodeId& id, uint64_t byte_count);
+  TransferPointer add_transfer(const NodeRecord& record, uint64_t byte_count);
   void remove_transfer(const NodeId& id, TransferPointer transfer);
   void record_success(const NodeId& id, const Transfer& transfer);
   void record_error(const NodeId& id, const Transfer& transfer, const Error& error);
@@ -64,8 +66,10 @@ class CoordinatorTable {
   static constexpr uint64_t kInitialWindowBytes = 8 * kMaxChunkSize;
 
   struct Node {
+    RecordPtr record;  // Null unless its section lists it.
     std::list<Transfer> transfers;
     uint64_t running_bytes = 0;
+    size_t connection_count = 1;  // The most transfers that it has received at once.
     uint64_t credit_bytes = kDefaultCreditBytes;
     TimePoint credit_time;
     // Bounds `running_bytes`, and grows only by saved chunks, so that a false claim attracts few.
@@ -81,14 +85,17 @@ class CoordinatorTable {
   std::optional<double> get_recent_duration(const Node& node) const;
   double measure_duration(const Transfer& transfer) const;
   void add_duration(Node& node, double duration_s);
-  double estimate_cost(const NodeRecord& record, const Node& node, uint64_t queued_bytes) const;
-  void offer_fast_node(const RecordPtr& record);
+  static size_t count_incoming_transfers(const Node& node);
+  double compute_dial_scarcity() const;
+  double estimate_duration(const Node& node, uint64_t queued_bytes) const;
+  std::deque<Node*>& get_section(Position position);
+  std::vector<RecordPtr> sample_section(Position address, size_t connected_count,
+                                        size_t unconnected_count, uint64_t min_send_rate);
 
   NetworkContext context_;
-  DialBudgetFunction get_dial_budget_;
   std::unordered_map<NodeId, Node> nodes_;
-  std::map<AddressRange, std::vector<RecordPtr>> fast_nodes_;  // By section.
-  RttEstimator durations_;                                     // Over all nodes.
+  std::map<AddressRange, std::deque<Node*>> sections_;  // Their connected and their fast nodes.
+  RttEstimator durations_;                              // Over all nodes.
 };
 
 }  // namespace larkspur::chunk_transfer

@@ -101,6 +101,7 @@ class ChunkSender::Delivery {
     if (conditions.is_small && sender_.has_urgent_tail())
       conditions.unused_member_count = list_copy_receivers().size();
     if (!conditions.has_spare_capacity) return conditions;
+    conditions.are_copies_cheap = sender_.are_copies_cheap();
     conditions.missing_receipt_count =
         sender_.context_.get_parameters().get_majority() - view_.list_receipts().size();
     if (sender_.has_copy_budget()) conditions.unused_member_count = list_copy_receivers().size();
@@ -272,7 +273,10 @@ class ChunkSender::Delivery {
         .byte_count = chunk_.get_size(),
         .holders = list_coordinator_choices(),
         .is_retry = is_hedge || was_credit_outdated_ || job_.retry.get_retry_count() > 0,
-        .job_rank = job_.queue_entry.get_job_rank()};
+        .job_rank = job_.queue_entry.get_job_rank(),
+        .needs_relayed_member =
+            std::cmp_less(std::ranges::count(view_.list_members(), false, &NodeRecord::is_relayed),
+                          sender_.context_.get_parameters().get_majority())};
     if (request.holders.empty() || view_.is_saved()) co_return nullptr;
     if (!needs_slot || view_.has_receipt(request.holders.front().record->id))
       co_return sender_.scheduler_.overcommit_lease(request);
@@ -350,7 +354,6 @@ class ChunkSender::Delivery {
         result ? "saved" : result.error().message);
     if (result) {
       lease->record_success();
-      sender_.pool_.add_node(coordinator);
     } else {
       if (result.error().code != ErrorCode::kBusy)
         ++job_.queue_entry.get_failure_count(coordinator->id);
@@ -410,7 +413,9 @@ class ChunkSender::Delivery {
     // A relay hides the progress.
     if (!options.receiver->is_relayed())
       options.progress_count = progress_.start_transfer(loop_.get_time());
-    options.uses_ranges |= duration > kMaxWholeDuration || window_.needs_pacing();
+    options.request.set_fair_share_rank(lease.get_fair_share_rank());
+    options.uses_ranges |= (sender_.is_in_tail() && !is_fast) || duration > kMaxWholeDuration ||
+                           window_.needs_pacing();
     options.is_paced = [this] { return window_.needs_pacing() && !window_.has_spare_capacity(); };
     options.on_progress = [this] {
       if (!schedule_.is_handed_over) record_progress(false);

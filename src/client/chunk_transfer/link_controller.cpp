@@ -69,6 +69,7 @@ constexpr int kMemoryRoundTripCount = 60;
 // link's rate. A twentieth of that is for the chunks' quotes and coroutines. A LAN needs none.
 constexpr uint64_t kBaseProcessBytes = 512 * kMiB;
 constexpr uint64_t kFixedProcessBytes = 256 * kMiB;
+constexpr uint64_t kIdleProcessBytes = 64 * kMiB;
 constexpr Duration kMaxBufferedDuration = 5700ms;
 constexpr int kBufferedRoundTripCount = 200;
 
@@ -78,6 +79,7 @@ constexpr double kMaxPacedRate = 6;
 constexpr Duration kInstantTimeConstant = 300ms;
 constexpr Duration kSmoothedTimeConstant = 1s;
 constexpr Duration kPeakTimeConstant = 15s;
+constexpr Duration kSustainedTimeConstant = 2min;
 constexpr Duration kPeriodDuration = 350ms;
 constexpr double kUnderusedShare = 0.7;
 constexpr double kFullShare = 0.85;
@@ -151,9 +153,10 @@ void LinkController::update_rates(const Sample& sample, double chunk_count) {
   period_.duration += sample.interval;
   period_.chunk_count += chunk_count;
   if (period_.duration < kPeriodDuration) return;
+  sustained_rate_ *= compute_decay(period_.duration, kSustainedTimeConstant);
   const double period_rate = std::exchange(period_, {}).get_rate();
-  sustained_rate_ = std::max(std::min(sustained_rate_, get_peak_rate()),
-                             std::min(period_rate, std::ranges::min(previous_period_rates_)));
+  sustained_rate_ =
+      std::max(sustained_rate_, std::min(period_rate, std::ranges::min(previous_period_rates_)));
   previous_period_rates_ = {previous_period_rates_[1], period_rate};
 }
 
@@ -254,9 +257,10 @@ uint64_t LinkController::compute_process_bytes() const {
 
 uint64_t LinkController::compute_memory_limit(uint64_t base_bytes) const {
   const uint64_t process_bytes = std::min(compute_process_bytes(), limits_.max_memory_bytes);
-  // A small machine exceeds its share by a little rather than stopping.
-  return std::max(base_bytes + process_bytes, kBaseProcessBytes + base_bytes / 8) -
-         kBaseProcessBytes;
+  if (process_bytes >= kBaseProcessBytes) return base_bytes + process_bytes - kBaseProcessBytes;
+  // Fewer chunks need fewer connections too, so the rest of the process shrinks with them.
+  return base_bytes * (std::max(process_bytes, 2 * kIdleProcessBytes) - kIdleProcessBytes) /
+         (kBaseProcessBytes - kIdleProcessBytes);
 }
 
 uint64_t LinkController::compute_memory_window(uint64_t base_bytes) const {

@@ -178,7 +178,7 @@ TEST_F(LinkControllerTest, MemoryFollowsTheLinkUpToTheMachinesShare) {
   EXPECT_FALSE(controller.is_limited_by_machine());
   controller = LinkController({4000, 256 * kMiB});
   run_for(1min);
-  EXPECT_EQ(controller.compute_memory_window(kBaseBytes), 128 * kMiB);
+  EXPECT_EQ(controller.compute_memory_window(kBaseBytes) / kMiB, 164);
   EXPECT_TRUE(controller.is_limited_by_machine());
 }
 

@@ -11,17 +11,19 @@ constexpr Duration kMinHedgeDelay = 800ms;
 constexpr size_t kMaxRequestCountPerCoordinator = 128;
 constexpr Duration kCoordinatorTimeout = 4s;
 constexpr Duration kMemberTimeout = 3s;
+constexpr double kOutsiderCostFactor = 1.2;
+constexpr double kUnresponsiveCostFactor = 16;
 constexpr int kMaxSampleRetryCount = 2;
 
 }  // namespace
 
 Quoter::Quoter(ClientContext context, GroupLocator& locator, GroupCaller& caller,
-               BeaconSource& beacons, CoordinatorPool& pool)
+               BeaconSource& beacons, CoordinatorTable& table)
     : context_(context),
       locator_(locator),
       caller_(caller),
       beacons_(beacons),
-      pool_(pool),
+      table_(table),
       coordinators_(context, kMaxRequestCountPerCoordinator),
       history_(context.loop) {}
 
@@ -87,8 +89,24 @@ Task<Result<>> Quoter::check_group(ChunkAddress address) {
                        address.to_hex());
 }
 
+std::vector<PeerSelector::Choice> Quoter::list_coordinators(const GroupView& view) {
+  const std::vector<RecordPtr> members = view.list_members();
+  std::vector<PeerSelector::Choice> choices;
+  bool needs_dial = !members.empty();
+  for (const RecordPtr& member : members) {
+    const bool is_responsive = view.is_responsive(member->id) || !view.has_majority_of_quotes();
+    choices.emplace_back(member, is_responsive ? 1 : kUnresponsiveCostFactor);
+    if (!member->is_relayed() && context_.transport.is_connected(member->key)) needs_dial = false;
+  }
+  if (!needs_dial) return choices;
+  for (RecordPtr& node : table_.sample_connected_nodes(view.get_address().get_prefix())) {
+    if (!view.has_failed(node->id)) choices.emplace_back(std::move(node), kOutsiderCostFactor);
+  }
+  return choices;
+}
+
 Task<> Quoter::ask_coordinators(GroupView& view, Duration timeout) {
-  std::vector<PeerSelector::Choice> choices = pool_.list_choices(view);
+  std::vector<PeerSelector::Choice> choices = list_coordinators(view);
   std::vector<Task<Result<>>> attempts(std::min(choices.size(), kMaxCoordinatorCount));
   for (Task<Result<>>& attempt : attempts) attempt = ask_coordinator(view, choices, timeout);
   const Duration hedge_delay = std::max(kMinHedgeDelay, 2 * coordinators_.get_typical_duration());
@@ -107,7 +125,7 @@ Task<Result<>> Quoter::ask_coordinator(GroupView& view, std::vector<PeerSelector
     lease.record_error({ErrorCode::kNoAgreement, "the coordinator relayed too few quotes"});
   } else {
     lease.record_success();
-    pool_.add_node(lease.get_record());
+    table_.add_coordinator(lease.get_record());
   }
   // After a member's refusal, the client asks the other members directly.
   const bool is_member =

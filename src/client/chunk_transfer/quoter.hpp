@@ -1,8 +1,8 @@
 #pragma once
 
 #include "client/chunk_transfer/attestation_history.hpp"
-#include "client/chunk_transfer/coordinator_pool.hpp"
 #include "client/chunk_transfer/group_caller.hpp"
+#include "client/chunk_transfer/peer_selector.hpp"
 #include "client/chunk_transfer/retry_budget.hpp"
 
 namespace larkspur::chunk_transfer {
@@ -15,7 +15,7 @@ class Quoter {
   using PricePredicate = std::function<bool(const PriceSample&)>;
 
   Quoter(ClientContext context, GroupLocator& locator, GroupCaller& caller, BeaconSource& beacons,
-         CoordinatorPool& pool);
+         CoordinatorTable& table);
 
   // Runs one round: a coordinator collects the attestations, and the client asks the members whose
   // missing attestations matter. Attestations of earlier rounds are kept. If a member has the
@@ -39,6 +39,8 @@ class Quoter {
   Task<PriceSample> sample_prices(size_t count, PricePredicate is_enough = {});
 
  private:
+  // Returns the members and, to save a dial, connected nodes of their section.
+  std::vector<PeerSelector::Choice> list_coordinators(const GroupView& view);
   // Asks one member to collect the attestations, and a further one whenever no answer comes in
   // time.
   Task<> ask_coordinators(GroupView& view, Duration timeout);
@@ -51,7 +53,7 @@ class Quoter {
   GroupLocator& locator_;
   GroupCaller& caller_;
   BeaconSource& beacons_;
-  CoordinatorPool& pool_;
+  CoordinatorTable& table_;
   PeerSelector coordinators_;
   AttestationHistory history_;
 };

@@ -18,6 +18,7 @@ struct RouteSchedule {
     TimePoint now;
     bool has_spare_capacity = false;  // The upload is ending, and the client's link has room.
     bool is_small = false;            // A copy costs less than the round trips of a forward.
+    bool are_copies_cheap = false;    // All members that lack the chunk may get one at once.
     bool may_hedge = true;            // A late transfer may get a further coordinator.
     size_t missing_receipt_count = 0;
     size_t unused_member_count = 0;  // The members without a receipt and without a route.
@@ -38,7 +39,7 @@ struct RouteSchedule {
     const Duration elapsed = conditions.now - progress_time;
     if (is_handed_over && conditions.has_spare_capacity && conditions.unused_member_count > 0 &&
         elapsed >= kCopyDelay + conditions.path_rtt &&
-        (copy_count < conditions.missing_receipt_count ||
+        (conditions.are_copies_cheap || copy_count < conditions.missing_receipt_count ||
          conditions.now - copy_time >= kSurplusCopyDelay + conditions.path_rtt)) {
       return Step::kSendCopy;
     }

@@ -28,37 +28,53 @@ UploadScheduler::Lease::Lease(UploadScheduler& scheduler, RecordPtr record, uint
       record_(std::move(record)),
       has_credit_(scheduler.table_.estimate_transfer(*record_, byte_count).admission ==
                   Admission::kCredit),
-      transfer_(scheduler.table_.add_transfer(record_->id, byte_count)),
-      slot_(std::move(slot)) {}
+      transfer_(scheduler.table_.add_transfer(*record_, byte_count)),
+      slot_(std::move(slot)),
+      offer_index_(scheduler.fair_share_ranks_.acquire_index()) {}
 
 UploadScheduler::Lease::~Lease() {
+  finish_offer();
   if (!has_outcome_) scheduler_.table_.record_cancellation(record_->id, *transfer_);
   scheduler_.table_.remove_transfer(record_->id, transfer_);
   scheduler_.notify_change(record_->id);
 }
 
-void UploadScheduler::Lease::record_handover() {
+uint32_t UploadScheduler::Lease::get_fair_share_rank() const {
+  return scheduler_.fair_share_ranks_.compute_rank(offer_index_.value_or(0),
+                                                   scheduler_.context_.loop.get_time());
+}
+
+void UploadScheduler::Lease::finish_offer() {
   slot_ = {};
-  transfer_->handover_time = scheduler_.context_.loop.get_time();
+  if (const auto index = std::exchange(offer_index_, std::nullopt))
+    scheduler_.fair_share_ranks_.release_index(*index);
+}
+
+void UploadScheduler::Lease::record_handover() {
+  finish_offer();
+  const TimePoint now = scheduler_.context_.loop.get_time();
+  transfer_->handover_time = now;
+  scheduler_.fair_share_ranks_.record_handover(transfer_->byte_count, now);
+  scheduler_.notify_change(record_->id);
 }
 
 void UploadScheduler::Lease::record_success() {
-  slot_ = {};
+  finish_offer();
   has_outcome_ = true;
   scheduler_.table_.record_success(record_->id, *transfer_);
+  scheduler_.table_.add_coordinator(record_);
 }
 
 void UploadScheduler::Lease::record_error(const Error& error) {
-  slot_ = {};
+  finish_offer();
   has_outcome_ = true;
   scheduler_.table_.record_error(record_->id, *transfer_, error);
 }
 
-UploadScheduler::UploadScheduler(const NetworkContext& context, TransferWindow& window,
-                                 CoordinatorTable::DialBudgetFunction get_dial_budget)
+UploadScheduler::UploadScheduler(const NetworkContext& context, TransferWindow& window)
     : context_(context),
       window_(window),
-      table_(context, std::move(get_dial_budget)),
+      table_(context),
       changed_(context.loop),
       dispatcher_(context.loop) {
   dispatcher_.spawn(dispatch_chunks());
@@ -72,7 +88,7 @@ void UploadScheduler::add_report(const RecordPtr& record, const CoordinatorTable
 Task<UploadScheduler::LeasePtr> UploadScheduler::acquire_lease(Request request) {
   Section& section = get_section(request.address.get_prefix());
   const size_t job_rank = request.job_rank;
-  const Rank rank(!request.is_retry, job_rank, ++arrival_count_);
+  const Rank rank(!request.is_retry, job_rank, !request.needs_relayed_member, ++arrival_count_);
   Waiter waiter{std::move(request), Condition(context_.loop)};
   section.waiters.emplace(rank, &waiter);
   ++waiter_counts_[job_rank];
@@ -134,31 +150,43 @@ Task<> UploadScheduler::dispatch_chunks() {
 
 std::optional<UploadScheduler::Assignment> UploadScheduler::find_assignment() {
   const TimePoint now = context_.loop.get_time();
-  std::map<Rank, AddressRange> ranges;  // By their first waiter.
-  for (const auto& [range, section] : sections_) {
+  std::map<Rank, Section*> sections;  // By their first waiter.
+  for (auto& [range, section] : sections_) {
     if (!section.waiters.empty() && now >= section.retry_time)
-      ranges.emplace(section.waiters.begin()->first, range);
+      sections.emplace(section.waiters.begin()->first, &section);
   }
-  for (const AddressRange& range : ranges | std::views::values) {
-    Section& section = sections_.at(range);
-    if (auto assignment = find_assignment(range, section)) return assignment;
-    section.retry_time = now + kRetryInterval;
+  for (Section* section : sections | std::views::values) {
+    if (auto assignment = find_assignment(*section)) return assignment;
+    section->retry_time = now + kRetryInterval;
   }
   return std::nullopt;
 }
 
-std::optional<UploadScheduler::Assignment> UploadScheduler::find_assignment(
-    const AddressRange& range, Section& section) {
-  const std::vector<RecordPtr> fast_nodes = table_.list_fast_nodes(range);
+std::optional<UploadScheduler::Assignment> UploadScheduler::find_assignment(Section& section) {
+  const std::vector<Outsider> outsiders =
+      list_outsiders(section.waiters.begin()->second->request.address);
   for (const auto& [rank, waiter] : section.waiters | std::views::take(kMaxExaminedWaiterCount)) {
-    if (RecordPtr coordinator = select_coordinator(waiter->request, fast_nodes))
+    if (RecordPtr coordinator = select_coordinator(waiter->request, outsiders))
       return Assignment{&section, rank, std::move(coordinator)};
   }
   return std::nullopt;
 }
 
+std::vector<UploadScheduler::Outsider> UploadScheduler::list_outsiders(
+    const ChunkAddress& address) {
+  std::vector<Outsider> outsiders;
+  for (RecordPtr& record : table_.sample_outsiders(address.get_prefix())) {
+    const auto [cost_s, admission] = table_.estimate_transfer(*record, kMaxChunkSize);
+    outsiders.emplace_back(std::move(record),
+                           kOutsiderCostFactor * cost_s + to_seconds(kOutsiderPenalty),
+                           admission == Admission::kCredit);
+  }
+  std::ranges::sort(outsiders, {}, &Outsider::cost_s);
+  return outsiders;
+}
+
 RecordPtr UploadScheduler::select_coordinator(const Request& request,
-                                              const std::vector<RecordPtr>& fast_nodes) const {
+                                              const std::vector<Outsider>& outsiders) const {
   RecordPtr best;
   double best_cost_s = std::numeric_limits<double>::infinity();
   double lowest_cost_s = best_cost_s;
@@ -172,11 +200,9 @@ RecordPtr UploadScheduler::select_coordinator(const Request& request,
     const auto [cost_s, admission] = table_.estimate_transfer(*record, request.byte_count);
     compare_node(record, cost_factor * cost_s, admission != Admission::kBlocked);
   }
-  for (const RecordPtr& record : fast_nodes) {
-    if (!request.may_use_outsider || !request.may_use_outsider(*record)) continue;
-    const auto [cost_s, admission] = table_.estimate_transfer(*record, request.byte_count);
-    compare_node(record, kOutsiderCostFactor * cost_s + to_seconds(kOutsiderPenalty),
-                 admission == Admission::kCredit);
+  for (const auto& [record, cost_s, is_available] : outsiders) {
+    if (!request.may_use_outsider || cost_s >= best_cost_s) break;
+    if (request.may_use_outsider(*record)) compare_node(record, cost_s, is_available);
   }
   return best_cost_s <= kMaxCostRatio * lowest_cost_s ? best : nullptr;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/chunk_transfer/coordinator_table.hpp"
+#include "client/chunk_transfer/fair_share_ranks.hpp"
 #include "client/chunk_transfer/transfer_window.hpp"
 
 namespace larkspur::chunk_transfer {
@@ -24,6 +25,8 @@ class UploadScheduler {
     // Retries pass first attempts, so that an outage ends within one retry budget.
     bool is_retry = false;
     size_t job_rank = 0;  // See Budget::rank.
+    // Such chunks are forwarded slowly, so they pass the others, and none is among the last.
+    bool needs_relayed_member = false;
   };
 
   // One chunk at one coordinator. The scheduler must outlive it.
@@ -36,25 +39,28 @@ class UploadScheduler {
 
     const RecordPtr& get_record() const { return record_; }
     bool has_credit() const { return has_credit_; }
+    uint32_t get_fair_share_rank() const;
     // Each of these returns the slot.
     void record_handover();
     void record_success();
     void record_error(const Error& error);
 
    private:
+    void finish_offer();
+
     UploadScheduler& scheduler_;
     RecordPtr record_;
     bool has_credit_;
     CoordinatorTable::TransferPointer transfer_;
     Semaphore::Permit slot_;
+    std::optional<uint32_t> offer_index_;  // Until the handover. See FairShareRanks.
     bool has_outcome_ = false;
   };
   using LeasePtr = std::shared_ptr<Lease>;
 
-  UploadScheduler(
-      const NetworkContext& context, TransferWindow& window,
-      CoordinatorTable::DialBudgetFunction get_dial_budget = [] { return 1.0; });
+  UploadScheduler(const NetworkContext& context, TransferWindow& window);
 
+  CoordinatorTable& get_table() { return table_; }
   void add_report(const RecordPtr& record, const CoordinatorTable::Report& report);
   // Both require a holder in `request`.
   Task<LeasePtr> acquire_lease(Request request);
@@ -66,8 +72,9 @@ class UploadScheduler {
   size_t count_waiters(size_t job_rank) const;
 
  private:
-  // Whether it is a first attempt, the job's rank, and the order of arrival.
-  using Rank = std::tuple<bool, size_t, uint64_t>;
+  // Whether it is a first attempt, the job's rank, whether dialable members suffice, and the order
+  // of arrival.
+  using Rank = std::tuple<bool, size_t, bool, uint64_t>;
 
   struct Waiter {
     Request request;
@@ -77,6 +84,11 @@ class UploadScheduler {
   struct Section {
     std::map<Rank, Waiter*> waiters;
     TimePoint retry_time{};  // Before this, only news of its nodes can give a waiter a coordinator.
+  };
+  struct Outsider {
+    RecordPtr record;
+    double cost_s;
+    bool is_available;
   };
   struct Assignment {
     Section* section;
@@ -88,13 +100,16 @@ class UploadScheduler {
   void notify_change(const NodeId& id);
   Task<> dispatch_chunks();
   std::optional<Assignment> find_assignment();
-  std::optional<Assignment> find_assignment(const AddressRange& range, Section& section);
+  std::optional<Assignment> find_assignment(Section& section);
+  // Returns them by increasing cost.
+  std::vector<Outsider> list_outsiders(const ChunkAddress& address);
   RecordPtr select_coordinator(const Request& request,
-                               const std::vector<RecordPtr>& fast_nodes) const;
+                               const std::vector<Outsider>& outsiders) const;
 
   NetworkContext context_;
   TransferWindow& window_;
   CoordinatorTable table_;
+  FairShareRanks fair_share_ranks_;
   std::map<AddressRange, Section> sections_;
   std::map<size_t, size_t> waiter_counts_;  // By job rank, without zeros.
   uint64_t arrival_count_ = 0;
