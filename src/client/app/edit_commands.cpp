@@ -59,7 +59,8 @@ void add_edit_commands(CommandBuilder& builder) {
     command
         .add_option("--operation-id", arguments->operation_key,
                     "Any text; the same command with the same ID takes effect only once")
-        ->type_name("ID");
+        ->type_name("ID")
+        ->check([](const std::string& id) { return id.empty() ? "the ID is empty" : ""; });
     builder.add_spending_options(command);
     builder.add_retry_option(command);
     return command;

@@ -176,8 +176,9 @@ class CatalogIndex {
   std::optional<ProjectVersion> find_next_version(const ProjectVersion& version) const;
   // Returns the revision since which the project that had `link` before `end_revision` has had it.
   uint64_t find_start_revision(const std::string& link, uint64_t end_revision) const;
-  // Returns the earliest version that find_next_version leads to the last listing of `link`.
-  ProjectVersion find_first_version(std::string link) const;
+  // Returns the id of the earliest version that find_next_version leads to the last listing of
+  // `link`.
+  ProjectId find_first_id(std::string link) const;
   const wire::CatalogEntry* find_last_entry(ProjectVersion version) const;
 
   int generation_;

@@ -221,6 +221,9 @@ TEST(CatalogIndex, EachListedUploadHasOwnIdInAnyOrderOfRecords) {
     std::ranges::shuffle(entries, random);
     CatalogIndex shuffled_index(kSecret);
     for (const wire::CatalogEntry& entry : entries) add_entry(shuffled_index, entry);
+    // The cached ids of earlier links must change no result.
+    for (const wire::CatalogEntry& upload : index.list_uploads(UploadState::kReplaced))
+      index.get_project_id(upload);
     for (const wire::CatalogEntry& upload : index.list_uploads()) {
       const ProjectId id = index.get_project_id(upload);
       ASSERT_EQ(shuffled_index.get_project_id(upload), id) << seed;

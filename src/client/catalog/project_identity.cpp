@@ -43,17 +43,23 @@ uint64_t CatalogIndex::find_start_revision(const std::string& link, uint64_t end
   return first_entries_.at(link).revision();
 }
 
-ProjectVersion CatalogIndex::find_first_version(std::string link) const {
+ProjectId CatalogIndex::find_first_id(std::string link) const {
   // The revisions must fall, so that no set of records makes a cycle.
   for (uint64_t end_revision = std::numeric_limits<uint64_t>::max();;) {
+    // This keeps a listing of all replaced links linear.
+    const std::set<uint64_t>& listings = items_.at(link).listing_revisions;
+    if (const auto cached = cached_project_ids_.find(link);
+        cached != cached_project_ids_.end() && listings.lower_bound(end_revision) == listings.end())
+      return cached->second;
     const uint64_t start_revision = find_start_revision(link, end_revision);
     const wire::CatalogEntry* const entry = find_replacement(link, end_revision);
-    if (entry == nullptr || entry->revision() < start_revision) return {link, start_revision};
-    ProjectVersion version{link, entry->revision()};
+    if (entry == nullptr || entry->revision() < start_revision)
+      return ProjectVersion{link, start_revision}.compute_id();
+    const ProjectVersion version{link, entry->revision()};
     // The record of the replaced link may be lost.
     if (find_next_version({entry->replaced_link(), entry->revision() - 1}) != version ||
         first_entries_.at(entry->replaced_link()).revision() >= entry->revision())
-      return version;
+      return version.compute_id();
     link = entry->replaced_link();
     end_revision = entry->revision();
   }
@@ -66,9 +72,9 @@ const wire::CatalogEntry* CatalogIndex::find_last_entry(ProjectVersion version) 
 }
 
 ProjectId CatalogIndex::get_project_id(const wire::CatalogEntry& upload) const {
-  const auto [cached, is_new] = cached_project_ids_.try_emplace(upload.link());
-  if (is_new) cached->second = find_first_version(upload.link()).compute_id();
-  return cached->second;
+  const ProjectId id = find_first_id(upload.link());
+  cached_project_ids_[upload.link()] = id;
+  return id;
 }
 
 std::optional<ProjectId> CatalogIndex::find_project_id(const std::string& link) const {

@@ -122,6 +122,8 @@ bool apply_repeated_request(QueuedJob& job, const QueuedJob& request) {
     return false;
   }
   *job.mutable_options() = request.options();
+  // The user means the project that has the name now.
+  job.clear_project_id();
   for (int index = 0; index < std::min(job.copy_drives_size(), request.copy_drives_size());
        ++index) {
     // A shorter mount point is that of the disk below an absent drive.

@@ -372,8 +372,12 @@ Task<CatalogChange> UploadDestination::complete_addition(const SavedSource& sour
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry named_project, find_project(snapshot));
   CO_RETURN_IF_ERROR(index.check_decided(version.compute_id()));
   std::optional<wire::CatalogEntry> project = index.find_project(version.compute_id());
-  if (project && named_project.link().empty()) project_id_ = index.get_project_id(*project);
-  // Unless a move followed, the project has the source where a new addition would look for it.
+  if (project && named_project.link().empty()) {
+    job_.log_notice("an earlier run of this command has used the project that is now '{}'",
+                    project->name());
+    project_id_ = index.get_project_id(*project);
+  }
+  // Unless an edit followed, the project has the source where a new addition would look for it.
   if (!project || project_id_ != index.get_project_id(*project) || is_update() ||
       source.is_verified || list_edits(index, project->link(), version.link).empty())
     co_return co_await compute_project_entry(source, root, location, snapshot);
