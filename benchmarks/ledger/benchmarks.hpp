@@ -11,7 +11,18 @@ namespace larkspur::benchmark {
 using ledger_app::AdminOptions;
 
 inline constexpr size_t kNodeCount = 30'000;
-inline constexpr size_t kPayerCount = 100;
+inline constexpr size_t kPayerCount = 3'000;
+
+struct PaymentLoad {
+  size_t rate = 0;  // Payments a second, of all payers.
+  size_t duration_s = 0;
+  size_t payer_count = kPayerCount;
+  std::string ledger_endpoint{};  // Only for measure_uploads. It replaces the network file's.
+  // The others are only for measure_payments.
+  size_t min_batch_size = 1;
+  size_t max_batch_size = 4;
+  bool is_skewed = false;  // The payers' shares follow a Zipf distribution.
+};
 
 // The runs share their keys by deriving them.
 inline KeyPair derive_key(std::string_view role, size_t index) {
@@ -21,8 +32,13 @@ inline KeyPair derive_key(std::string_view role, size_t index) {
 
 // Registers kNodeCount nodes, each over its own connection, and funds kPayerCount accounts.
 Result<Json> register_participants(const AdminOptions& options);
-// Sends full batches at `rate` payments a second whatever the latency, and verifies every proof.
-Result<Json> measure_payments(const AdminOptions& options, int64_t rate, Duration duration);
+// Answers for every `shard_count`th registered node, forever. It keeps printing the number of
+// visits by a census.
+Result<Json> serve_nodes(const AdminOptions& options, size_t shard_index, size_t shard_count);
+// Sends each batch once, at the load's rate whatever the latency, and verifies every proof.
+Result<Json> measure_payments(const AdminOptions& options, const PaymentLoad& load);
+// Pays with the client's own Payer, which batches, repeats and follows the ledger's hint.
+Result<Json> measure_uploads(const AdminOptions& options, const PaymentLoad& load);
 
 // Stores payments directly.
 Result<Json> load_payments(const AdminOptions& options, int64_t payment_count, int64_t batch_size);

@@ -36,12 +36,28 @@ int main(int argument_count, char** arguments) {
     command->add_option("BATCH_SIZE", batch_size)->check(CLI::Range(1, 128));
   }
 
-  int64_t rate = 0;
-  int64_t duration_s = 0;
-  CLI::App& pay = add_command("pay", "Pay at a fixed rate", [&] {
-    return benchmark::measure_payments(options, rate, duration_s * 1s);
+  size_t shard_index = 0;
+  size_t shard_count = 1;
+  CLI::App& nodes = add_command("nodes", "Answer lookups and censuses for the nodes", [&] {
+    return benchmark::serve_nodes(options, shard_index, shard_count);
   });
-  pay.add_option("RATE", rate)->required()->check(CLI::Range(128, 1'000'000));
-  pay.add_option("SECONDS", duration_s)->required()->check(CLI::PositiveNumber);
+  nodes.add_option("SHARD_INDEX", shard_index)->required();
+  nodes.add_option("SHARD_COUNT", shard_count)->required()->check(CLI::PositiveNumber);
+
+  benchmark::PaymentLoad load;
+  CLI::App& pay = add_command("pay", "Pay at a fixed rate",
+                              [&] { return benchmark::measure_payments(options, load); });
+  CLI::App& upload = add_command("upload", "Pay as uploads do",
+                                 [&] { return benchmark::measure_uploads(options, load); });
+  for (CLI::App* command : {&pay, &upload}) {
+    command->add_option("RATE", load.rate)->required()->check(CLI::Range(1, 1'000'000));
+    command->add_option("SECONDS", load.duration_s)->required()->check(CLI::PositiveNumber);
+    command->add_option("PAYER_COUNT", load.payer_count)
+        ->check(CLI::Range(size_t{1}, benchmark::kPayerCount));
+  }
+  upload.add_option("--connect", load.ledger_endpoint, "HOST:PORT of a proxy for the ledger");
+  pay.add_option("MIN_BATCH_SIZE", load.min_batch_size)->check(CLI::Range(1, 128));
+  pay.add_option("MAX_BATCH_SIZE", load.max_batch_size)->check(CLI::Range(1, 128));
+  pay.add_flag("--skewed", load.is_skewed, "Give the payers shares of a Zipf distribution");
   return program.run(argument_count, arguments);
 }

@@ -1,7 +1,12 @@
-#include <cmath>
+#include <deque>
+#include <iostream>
 
-#include "benchmarks.hpp"
-#include "common/core/async.hpp"
+#include "common/core/file.hpp"
+#include "common/dht/find_nodes.hpp"
+#include "common/dht/section_listing.hpp"
+#include "common/rpc/inspection_rpc.hpp"
+#include "common/rpc/replication_rpc.hpp"
+#include "generator.hpp"
 #include "ledger/accounting/invitations.hpp"
 #include "ledger/app/admin_client.hpp"
 #include "ledger/app/ledger_directory.hpp"
@@ -11,144 +16,122 @@ namespace {
 
 using ledger_app::AdminClient;
 
-constexpr Duration kCallTimeout = 60s;
 constexpr size_t kRegistrationConcurrency = 256;
 constexpr int64_t kPayerBalance = 1'000'000'000'000;
-// A batch is signed this long before it is due, so that signing is not part of its latency.
-constexpr Duration kPreparationTime = 1s;
-
-// The load generator's loop, and the first error of its tasks.
-struct Generator {
-  NetworkConfig network;
-  AsioLoop loop{{.compute_thread_count = 6}};
-  SystemRandom random{};
-  Result<> status{};
-  TaskScope tasks{loop};
-
-  Task<> record_error(Task<Result<>> task) {
-    if (auto result = co_await task; status) status = std::move(result);
-  }
-  void spawn(Task<Result<>> task) { tasks.spawn(record_error(std::move(task))); }
-  Result<> wait_for_all() {
-    loop.run_task(tasks.wait_for_all());
-    return status;
-  }
-
-  Result<std::unique_ptr<TlsTransport>> create_transport(const KeyPair& key_pair) {
-    return TlsTransport::create(
-        loop,
-        {.key_pair = key_pair, .network_id = network.id, .network_parameters = network.parameters});
-  }
-  template <typename Request>
-  Task<Result<ResponseOf<Request>>> call(Transport& transport, Request request) {
-    LedgerClient ledger({loop, random, get_ed25519_scheme()}, transport, network);
-    co_return co_await ledger.call(std::move(request), kCallTimeout);
-  }
-  template <typename Request>
-  Task<Result<>> call_as(KeyPair key_pair, Request request) {
-    CO_ASSIGN_OR_RETURN(const auto transport, create_transport(key_pair));
-    CO_RETURN_IF_ERROR(co_await call(*transport, std::move(request)));
-    co_return {};
-  }
-};
-
-struct Quoter {
-  NodeId id;
-  KeyPair key_pair;
-};
-
-// Each node is its own payout account, from which its key is found.
-Result<std::vector<Quoter>> list_quoters(const AdminOptions& options) {
-  ASSIGN_OR_RETURN(const auto client, AdminClient::create(options));
-  const auto advance = [](auto& page, const auto& item) { page.set_after_node_id(item.node_id()); };
-  ASSIGN_OR_RETURN(const auto items, client->list_items(wire::ListNodesRequest(), advance));
-  std::map<std::string, NodeId> ids;
-  for (const auto& item : items) ids[item.payout_account()] = *NodeId::from_bytes(item.node_id());
-  std::vector<Quoter> quoters;
-  for (size_t index = 0; index < kNodeCount; ++index) {
-    const KeyPair key_pair = derive_key("node", index);
-    quoters.push_back({ids.at(AccountId{key_pair.public_key}.to_text()), key_pair});
-  }
-  return quoters;
-}
-
-// The five quotes of each chunk are 100, 200, 300, 400 and 500.
-wire::PayRequest make_batch(const StatementCodec& codec, std::span<const Quoter> quoters) {
-  constexpr size_t kGroupSize = 5;
-  SeededRandom random(SystemRandom{}());
-  wire::PayRequest request;
-  request.set_batch_id(random.generate_bytes(32));
-  for (size_t index = 0; index < kMaxPaymentBatchSize; ++index) {
-    wire::ChunkPayment& chunk = *request.add_chunks();
-    chunk.set_address(random.generate_bytes(ChunkAddress::kSize));
-    const auto group =
-        quoters.subspan(random.generate_below(quoters.size() - kGroupSize), kGroupSize);
-    wire::Quote quote;
-    quote.set_address(chunk.address());
-    quote.set_expiry_unix_time_s((std::chrono::system_clock::now() + 10min).time_since_epoch() /
-                                 1s);
-    for (const Quoter& member : group) quote.add_group(member.id.to_bytes());
-    for (const Quoter& member : group) {
-      quote.set_node_id(member.id.to_bytes());
-      quote.set_price(quote.price() + 100);
-      *chunk.add_quotes() = codec.sign(member.key_pair, quote);
-    }
-  }
-  return request;
-}
-
-Result<> verify_response(const StatementCodec& codec, const wire::PayRequest& request,
-                         const wire::PayResponse& response) {
-  for (int index = 0; index < request.chunks_size(); ++index) {
-    const wire::PaymentResult& result = response.results().at(index);
-    const auto address = *ChunkAddress::from_bytes(request.chunks(index).address());
-    if (codec.verify_payment_proof(result.proof(), address) != Amount{300} ||
-        !result.is_charged()) {
-      return make_error(ErrorCode::kInvalidProof, "wrong result: {}", result.error_message());
-    }
-  }
-  return {};
-}
-
-Task<> wait_until(EventLoop& loop, TimePoint time) {
-  co_await sleep_for(loop, std::max<Duration>(time - loop.get_time(), 0s));
-}
-
-Task<Result<>> pay_batch(Generator& generator, Transport& transport,
-                         std::span<const Quoter> quoters, TimePoint due_time,
-                         std::vector<Duration>& latencies) {
-  AsioLoop& loop = generator.loop;
-  const StatementCodec codec(get_ed25519_scheme(), generator.network);
-  const auto request =
-      co_await run_offloaded(loop, WorkKind::kCompute, [=] { return make_batch(codec, quoters); });
-  co_await wait_until(loop, due_time);
-  CO_ASSIGN_OR_RETURN(const auto response, co_await generator.call(transport, request));
-  latencies.push_back(loop.get_time() - due_time);
-  co_return co_await run_offloaded(loop, WorkKind::kCompute,
-                                   [=] { return verify_response(codec, request, response); });
-}
 
 Result<> fund_payers(Generator& generator, AdminClient& administrator) {
+  constexpr size_t kConcurrency = 50;
+  RETURN_IF_ERROR(generator.connect_payers(kPayerCount));
+  std::vector<wire::DepositRequest> requests;
   for (size_t index = 0; index < kPayerCount; ++index) {
-    const KeyPair key_pair = derive_key("payer", index);
-    RETURN_IF_ERROR(
-        generator.loop.run_task(generator.call_as(key_pair, wire::OpenAccountRequest())));
-    wire::DepositRequest request;
-    request.set_account(AccountId{key_pair.public_key}.to_text());
+    wire::DepositRequest& request = requests.emplace_back();
+    request.set_account(AccountId{derive_key("payer", index).public_key}.to_text());
     request.set_amount(kPayerBalance);
     request.set_reference(std::to_string(index));
-    RETURN_IF_ERROR(administrator.call(request));
+    if (requests.size() < kConcurrency && index + 1 < kPayerCount) continue;
+    for (const auto& response : administrator.call_concurrently(std::exchange(requests, {})))
+      RETURN_IF_ERROR(response);
   }
   return {};
 }
+
+Task<Result<>> register_node(Generator& generator, size_t node_index,
+                             wire::RegisterNodeRequest request, std::string& record) {
+  const KeyPair key_pair = derive_key("node", node_index);
+  request.set_payout_account(key_pair.public_key.to_bytes());
+  request.set_installation_id(generator.random.generate_bytes(Digest::kSize));
+  CO_ASSIGN_OR_RETURN(const auto transport, generator.create_transport(key_pair));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await generator.call(*transport, request));
+  const NetworkParameters& parameters = generator.network.parameters;
+  record = sign_record({get_ed25519_scheme(), generator.network},
+                       {.key_pair = key_pair, .certificate = response.certificate()},
+                       {.endpoint = RegisteredNodes::get_endpoint(node_index),
+                        .state = NodeState::kActive,
+                        .active_mask = make_position_mask(parameters.position_count),
+                        .sequence = 1,
+                        .section_depth = parameters.section_depth});
+  co_return {};
+}
+
+// Answers lookups and a census over its own TLS listener, and claims to store every chunk.
+class ModelledNode {
+ public:
+  ModelledNode(const NetworkConfig& network, const dht::RecordIndex& index, RecordPtr record,
+               std::unique_ptr<TlsTransport> transport, int64_t& inspection_count)
+      : network_(network),
+        index_(index),
+        record_(std::move(record)),
+        inspection_count_(inspection_count),
+        transport_(std::move(transport)) {
+    server_.add_method(this, &ModelledNode::find_nodes);
+    server_.add_method(this, &ModelledNode::list_section);
+    server_.add_method(this, &ModelledNode::get_usage);
+    server_.add_method(this, &ModelledNode::get_repair_status);
+    server_.add_method(this, &ModelledNode::find_stored_chunks);
+    transport_->set_handler(&server_);
+  }
+
+ private:
+  AddressRange get_section() const { return larkspur::get_section(*record_); }
+
+  Task<Result<wire::FindNodesResponse>> find_nodes(const wire::FindNodesRequest& request,
+                                                   IncomingRequest& /*incoming*/) {
+    CO_ASSIGN_OR_RETURN(const auto queries, dht::decode_queries(request, network_.parameters));
+    std::vector<dht::NodeListing> listings;
+    for (const dht::Query& query : queries) {
+      const bool is_member = get_section().contains(query.target);
+      listings.push_back({record_,
+                          is_member ? index_.rank_records(query, record_->section_depth)
+                                    : index_.list_next_hops(query.target, query.count),
+                          is_member});
+    }
+    co_return dht::encode_listings(request, listings);
+  }
+
+  Task<Result<wire::ListSectionResponse>> list_section(const wire::ListSectionRequest& request,
+                                                       IncomingRequest& /*incoming*/) {
+    const bool lists_sources = !request.source_address().empty();
+    co_return dht::encode_section(
+        request, record_->section_depth,
+        lists_sources ? std::span<const RecordPtr>() : index_.get_records(get_section()));
+  }
+
+  Task<Result<wire::GetUsageResponse>> get_usage(const wire::GetUsageRequest& /*request*/,
+                                                 IncomingRequest& /*incoming*/) {
+    wire::GetUsageResponse response;
+    response.set_record(record_->encoded);
+    response.set_network_sequence(network_.sequence);
+    response.set_protocol_version(kProtocolVersion);
+    response.set_price(RegisteredNodes::kPrice.value);
+    co_return response;
+  }
+
+  Task<Result<wire::GetRepairStatusResponse>> get_repair_status(
+      const wire::GetRepairStatusRequest& /*request*/, IncomingRequest& /*incoming*/) {
+    ++inspection_count_;
+    co_return wire::GetRepairStatusResponse();
+  }
+
+  Task<Result<wire::FindStoredChunksResponse>> find_stored_chunks(
+      const wire::FindStoredChunksRequest& request, IncomingRequest& /*incoming*/) {
+    wire::FindStoredChunksResponse response;
+    response.mutable_is_stored()->Resize(request.addresses_size(), true);
+    co_return response;
+  }
+
+  const NetworkConfig& network_;
+  const dht::RecordIndex& index_;
+  RecordPtr record_;
+  int64_t& inspection_count_;
+  RpcServer server_;
+  std::unique_ptr<TlsTransport> transport_;
+};
 
 }  // namespace
 
 Result<Json> register_participants(const AdminOptions& options) {
   ASSIGN_OR_RETURN(const auto administrator, AdminClient::create(options));
-  ASSIGN_OR_RETURN(const auto network,
-                   ledger_app::LedgerDirectory(options.directory).read_network());
-  Generator generator{network};
+  Generator generator{administrator->get_network()};
   RETURN_IF_ERROR(fund_payers(generator, *administrator));
   wire::RegisterNodeRequest request;
   request.set_invitation_token(accounting::generate_invitation_token(generator.random));
@@ -159,53 +142,45 @@ Result<Json> register_participants(const AdminOptions& options) {
   RETURN_IF_ERROR(administrator->call(invitation));
 
   const TimePoint start_time = generator.loop.get_time();
-  for (size_t index = 0; index < kNodeCount; ++index) {
-    generator.loop.run_task(generator.tasks.wait_until_fewer_than(kRegistrationConcurrency));
-    const KeyPair key_pair = derive_key("node", index);
-    request.set_payout_account(key_pair.public_key.to_bytes());
-    request.set_installation_id(generator.random.generate_bytes(Digest::kSize));
-    generator.spawn(generator.call_as(key_pair, request));
-  }
-  RETURN_IF_ERROR(generator.wait_for_all());
+  wire::ListSectionResponse list;
+  while (std::cmp_less(list.records_size(), kNodeCount)) list.add_records();
+  std::array<Result<>, kGeneratorThreadCount> results;
+  run_in_parallel(results.size(), [&](size_t first_index) {
+    Generator shard{generator.network};
+    for (size_t index = first_index; index < kNodeCount; index += results.size()) {
+      shard.loop.run_task(
+          shard.tasks.wait_until_fewer_than(kRegistrationConcurrency / results.size()));
+      shard.spawn(
+          register_node(shard, index, request, *list.mutable_records(static_cast<int>(index))));
+    }
+    results.at(first_index) = shard.wait_for_all();
+  });
+  for (const Result<>& result : results) RETURN_IF_ERROR(result);
+  RETURN_IF_ERROR(
+      write_file(RegisteredNodes::get_path(options), list.SerializeAsString(), Overwrite::kYes));
   return Json{{"registered_count", kNodeCount},
               {"elapsed_s", (generator.loop.get_time() - start_time) / 1s}};
 }
 
-Result<Json> measure_payments(const AdminOptions& options, int64_t rate, Duration duration) {
-  ASSIGN_OR_RETURN(const auto quoters, list_quoters(options));
+Result<Json> serve_nodes(const AdminOptions& options, size_t shard_index, size_t shard_count) {
   ASSIGN_OR_RETURN(const auto network,
                    ledger_app::LedgerDirectory(options.directory).read_network());
+  ASSIGN_OR_RETURN(const auto registered, RegisteredNodes::load(options, network));
   Generator generator{network};
-  std::vector<std::unique_ptr<TlsTransport>> payers;
-  for (size_t index = 0; index < kPayerCount; ++index) {
-    ASSIGN_OR_RETURN(payers.emplace_back(), generator.create_transport(derive_key("payer", index)));
+  int64_t inspection_count = 0;
+  std::deque<ModelledNode> nodes;
+  for (size_t index = shard_index; index < kNodeCount; index += shard_count) {
+    const RecordPtr& record = registered.get_record(index);
+    ASSIGN_OR_RETURN(auto transport,
+                     generator.create_transport(derive_key("node", index),
+                                                {.listen_endpoint = record->endpoint}));
+    nodes.emplace_back(network, registered.get_index(), record, std::move(transport),
+                       inspection_count);
   }
-
-  // Arrivals are a Poisson process, and the payers' shares follow a Zipf distribution.
-  const size_t batch_count = rate * (duration / 1s) / kMaxPaymentBatchSize;
-  std::vector<Duration> offsets(batch_count);
-  for (Duration& offset : offsets)
-    offset = Duration(generator.random.generate_below(duration.count()));
-  std::ranges::sort(offsets);
-  std::vector<Duration> latencies;
-  const TimePoint start_time = generator.loop.get_time() + kPreparationTime;
-  for (const Duration offset : offsets) {
-    generator.loop.run_task(wait_until(generator.loop, start_time + offset - kPreparationTime));
-    const auto rank =
-        static_cast<size_t>(std::pow(kPayerCount, generator.random.generate_fraction()));
-    generator.spawn(
-        pay_batch(generator, *payers[rank - 1], quoters, start_time + offset, latencies));
+  while (true) {
+    std::cout << inspection_count << '\n' << std::flush;
+    generator.loop.run_task(generator.wait_until(generator.loop.get_time() + 200ms));
   }
-  RETURN_IF_ERROR(generator.wait_for_all());
-
-  const double elapsed_s = to_seconds(generator.loop.get_time() - start_time);
-  std::ranges::sort(latencies);
-  return Json{{"offered_per_s", rate},
-              {"paid_per_s",
-               std::lround(static_cast<double>(batch_count * kMaxPaymentBatchSize) / elapsed_s)},
-              {"p50_ms", latencies[batch_count / 2] / 1ms},
-              {"p99_ms", latencies[batch_count * 99 / 100] / 1ms},
-              {"max_ms", latencies.back() / 1ms}};
 }
 
 }  // namespace larkspur::benchmark
