@@ -9,7 +9,9 @@ namespace {
 // Keeps a request below kMaxBodySize at the largest group size.
 constexpr size_t kBatchSize = 64;
 static_assert(kBatchSize <= kMaxPaymentBatchSize);
-constexpr size_t kMaxConcurrentBatchCount = 8;
+// Enough for 10 Gbit/s while a payment takes 850 ms.
+constexpr size_t kMaxConcurrentBatchCount = 16;
+constexpr Duration kMaxRequestedInterval = 1s;
 constexpr size_t kBatchIdSize = 32;
 constexpr size_t kMaxPrefixAddressCount = 4096;
 constexpr Duration kLedgerCallTimeout = 1min;
@@ -159,9 +161,11 @@ Task<> Payer::dispatch_batches() {
     if (queue_.empty()) {
       dispatch_time_ = TimePoint::max();
       co_await queue_changed_.wait();
-    } else if (queue_.size() < kBatchSize && loop.get_time() < dispatch_time_) {
-      co_await queue_changed_.wait_for(dispatch_time_ - loop.get_time());
+    } else if (const Duration delay = compute_partial_batch_time() - loop.get_time();
+               queue_.size() < kBatchSize && delay > 0s) {
+      co_await queue_changed_.wait_for(delay);
     } else {
+      last_batch_time_ = loop.get_time();
       const auto end = queue_.begin() + static_cast<ptrdiff_t>(std::min(queue_.size(), kBatchSize));
       Batch batch(queue_.begin(), end);
       for (const auto& order : batch) {
@@ -172,6 +176,13 @@ Task<> Payer::dispatch_batches() {
       queue_.erase(queue_.begin(), end);
     }
   }
+}
+
+// The interval doubles with each batch in flight. That spreads about six over a long round trip,
+// and leaves a ledger that returns from an outage few and large ones.
+TimePoint Payer::compute_partial_batch_time() const {
+  const Duration interval = 1ms * ((int64_t{1} << batches_.get_task_count()) - 1);
+  return std::max(dispatch_time_, last_batch_time_ + std::max(interval, requested_interval_));
 }
 
 wire::PayRequest Payer::make_request() {
@@ -211,6 +222,7 @@ Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
                            outcomes.error().code == ErrorCode::kSpendingLimit ||
                            outcomes.error().code == ErrorCode::kAccountFrozen;
   pending_report_count_ -= report_count;
+  queue_changed_.notify_all();
   order_released_.notify_all();
   for (size_t index = 0; index < batch.size(); ++index) {
     Order& order = *batch[index];
@@ -284,6 +296,8 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
   } while (!response && response.error().code == ErrorCode::kLedgerUnavailable);
   is_ledger_unavailable_ = false;
   if (!response) co_return std::unexpected(std::move(response).error());
+  requested_interval_ =
+      std::min<Duration>(response->batch_interval_ms() * 1ms, kMaxRequestedInterval);
   co_return co_await run_offloaded(
       context_.loop, WorkKind::kCompute,
       [codec = context_.get_codec(), request = std::move(request), results = *std::move(response)] {

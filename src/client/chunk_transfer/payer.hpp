@@ -26,7 +26,8 @@ class Payer {
  public:
   explicit Payer(ClientContext context);
 
-  // The request waits at most `max_delay` for others to share its batch. Fails with
+  // The request waits `max_delay` for others to share its batch, or longer if many batches are in
+  // flight or the ledger is loaded. A full batch leaves at once. Fails with
   // kLedgerUnavailable, kInsufficientFunds or kAccountFrozen.
   Task<Result<PaymentOutcome>> pay_chunk(PaymentOrder request, Duration max_delay);
   // Returns the quotes of this Payer's charge for `address`, once. They are kept until then,
@@ -48,6 +49,8 @@ class Payer {
 
   Task<Result<PaymentOutcome>> place_order(PaymentOrder request, Duration max_delay);
   Task<> dispatch_batches();
+  // Returns when the queued orders leave even if they fill no batch.
+  TimePoint compute_partial_batch_time() const;
   // Returns a request without chunks that takes the oldest of unreported_addresses_.
   wire::PayRequest make_request();
   // Consecutive ids share a prefix, for which the ledger keeps one journal entry instead of many.
@@ -60,6 +63,8 @@ class Payer {
   ClientContext context_;
   std::deque<std::shared_ptr<Order>> queue_;
   TimePoint dispatch_time_ = TimePoint::max();
+  TimePoint last_batch_time_ = context_.loop.get_time();
+  Duration requested_interval_{};  // The ledger's last PayResponse::batch_interval_ms.
   Condition queue_changed_;
   // Of the orders that are queued or sent.
   std::set<ChunkAddress> pending_addresses_;
