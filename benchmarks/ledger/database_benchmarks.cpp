@@ -176,7 +176,7 @@ Result<Json> log_payments(const AdminOptions& options, int64_t payment_count, in
         draw_payer(upload), encode_hex(upload.generate_bytes(8)), get_unix_seconds(), {}};
     while (std::ssize(batch.orders) < batch_size)
       batch.orders.push_back({random.generate_id<ChunkAddress>(), kPrice});
-    RETURN_IF_ERROR(accounting::charge_batch(connection, batch));
+    RETURN_IF_ERROR(accounting::charge_batches(connection, {&batch, 1}));
     return {};
   };
   const auto start_time = Clock::now();

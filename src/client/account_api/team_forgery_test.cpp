@@ -113,10 +113,11 @@ class TeamForgeryTest : public ChangedClientTest {
         .unix_time_s = to_unix_seconds(laptop.host.loop.get_unix_time()),
         .orders = {{address, Amount{100}}}};
     const auto pay_and_report = [&](sql::Connection& connection) -> Result<> {
-      RETURN_IF_ERROR(accounting::charge_batch(connection, batch));
+      RETURN_IF_ERROR(accounting::charge_batches(connection, {&batch, 1}).value().front());
+      const accounting::SavedChunkReport report{team_id, true, {address}};
       ASSIGN_OR_RETURN(const auto payments,
-                       accounting::find_unconfirmed_payments(connection, team_id, {&address, 1}));
-      return accounting::confirm_payments(connection, payments);
+                       accounting::find_unconfirmed_payments(connection, {&report, 1}));
+      return accounting::confirm_payments(connection, payments.front());
     };
     cluster.get_database().run_transaction(sql::Access::kWrite, pay_and_report).value();
   }

@@ -150,8 +150,8 @@ TEST_F(TeamTest, StatementOfSeveralPagesAddsUp) {
   const auto pay_daily = [&](sql::Connection& connection) -> Result<> {
     for (int64_t index = 0; index < 2400; ++index) {
       const accounting::PaymentOrder order{compute_chunk_address(std::to_string(index)), Amount{1}};
-      RETURN_IF_ERROR(
-          accounting::charge_batch(connection, {team_id, "batch", index / 2 * kDay, {order}}));
+      const accounting::PaymentBatch batch{team_id, "batch", index / 2 * kDay, {order}};
+      RETURN_IF_ERROR(accounting::charge_batches(connection, {&batch, 1}).value().front());
     }
     return {};
   };

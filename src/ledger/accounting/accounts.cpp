@@ -74,14 +74,23 @@ Result<> create_account(Connection& connection, std::string_view name) {
       {name});
 }
 
-Result<std::optional<Account>> find_account(Connection& connection, std::string_view name) {
+Result<AccountMap> find_accounts(Connection& connection, std::span<const sql::Value> names) {
   ASSIGN_OR_RETURN(
-      const auto row,
-      connection.find_row(
-          "SELECT balance, unpaid_earnings, is_frozen FROM accounts WHERE account = $1", {name}));
-  if (!row) return std::nullopt;
-  return Account{
-      {(*row)[0].get_integer()}, {(*row)[1].get_integer()}, (*row)[2].get_integer() != 0};
+      const auto rows,
+      connection.query_by_keys(
+          "SELECT account, balance, unpaid_earnings, is_frozen FROM accounts WHERE account IN {}",
+          names));
+  AccountMap accounts;
+  for (const sql::Row& row : rows) {
+    accounts[row[0].get_text()] = {
+        {row[1].get_integer()}, {row[2].get_integer()}, row[3].get_integer() != 0};
+  }
+  return accounts;
+}
+
+Result<std::optional<Account>> find_account(Connection& connection, std::string_view name) {
+  ASSIGN_OR_RETURN(const AccountMap accounts, find_accounts(connection, sql::Row{name}));
+  return accounts.empty() ? std::nullopt : std::optional(accounts.begin()->second);
 }
 
 Result<Account> get_account(Connection& connection, std::string_view name) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -33,8 +34,11 @@ struct Account {
   bool is_frozen = false;
 };
 
+using AccountMap = std::map<std::string, Account>;  // By name.
+
 // Has no effect if the account exists.
 Result<> create_account(Connection& connection, std::string_view name);
+Result<AccountMap> find_accounts(Connection& connection, std::span<const sql::Value> names);
 Result<std::optional<Account>> find_account(Connection& connection, std::string_view name);
 // Returns kNotFound if the account does not exist.
 Result<Account> get_account(Connection& connection, std::string_view name);

@@ -32,16 +32,24 @@ Result<> confirm_payments(Connection& connection, std::span<const UnconfirmedPay
                                 reported_rows);
 }
 
-Result<std::vector<UnconfirmedPayment>> find_unconfirmed_payments(
-    Connection& connection, const AccountId& payer, std::span<const ChunkAddress> addresses) {
+Result<std::vector<std::vector<UnconfirmedPayment>>> find_unconfirmed_payments(
+    Connection& connection, std::span<const SavedChunkReport> reports) {
+  std::vector<ChunkAddress> addresses;
+  for (const SavedChunkReport& report : reports)
+    addresses.insert(addresses.end(), report.addresses.begin(), report.addresses.end());
   ASSIGN_OR_RETURN(const PaymentMap payments, find_payments(connection, addresses));
-  ASSIGN_OR_RETURN(const bool is_team, is_team_account(connection, payer));
-  std::vector<UnconfirmedPayment> unconfirmed;
-  for (const auto& [address, payment] : payments) {
-    if (payment.payer == payer && !payment.is_known_as_sent())
-      unconfirmed.push_back({payment.unconfirmed_journal_id, address, is_team});
+  std::vector<std::vector<UnconfirmedPayment>> results;
+  for (const SavedChunkReport& report : reports) {
+    std::vector<UnconfirmedPayment>& unconfirmed = results.emplace_back();
+    for (const ChunkAddress& address : report.addresses) {
+      const auto found = payments.find(address);
+      if (found == payments.end()) continue;
+      const StoredPayment& payment = found->second;
+      if (payment.payer == report.payer && !payment.is_known_as_sent())
+        unconfirmed.push_back({payment.unconfirmed_journal_id, address, report.is_team});
+    }
   }
-  return unconfirmed;
+  return results;
 }
 
 Result<> mark_payments_undetermined(Connection& connection) {

@@ -27,9 +27,15 @@ Result<std::vector<UnconfirmedPayment>> list_unconfirmed(Connection& connection,
 
 Result<> confirm_payments(Connection& connection, std::span<const UnconfirmedPayment> payments);
 
-// Returns the unconfirmed payments that `payer` has made for `addresses`.
-Result<std::vector<UnconfirmedPayment>> find_unconfirmed_payments(
-    Connection& connection, const AccountId& payer, std::span<const ChunkAddress> addresses);
+struct SavedChunkReport {
+  AccountId payer;
+  bool is_team = false;
+  std::vector<ChunkAddress> addresses{};
+};
+
+// Returns for each report the unconfirmed payments that its payer has made for its addresses.
+Result<std::vector<std::vector<UnconfirmedPayment>>> find_unconfirmed_payments(
+    Connection& connection, std::span<const SavedChunkReport> reports);
 
 // Converts ledger tables of format version 1.
 Result<> mark_payments_undetermined(Connection& connection);

@@ -29,6 +29,76 @@ Result<> update_balances(Connection& connection, std::span<const Transfer> trans
       rows);
 }
 
+sql::Row make_entry_row(int64_t id, const Transfer& transfer) {
+  return {id,
+          transfer.unix_time_s,
+          get_kind_name(transfer.kind),
+          transfer.debit_account,
+          transfer.credit_account,
+          transfer.amount.value,
+          transfer.reference,
+          transfer.chunk_count};
+}
+
+// Returns for each of `payments` the id of the entry to which it can be added, or 0.
+Result<std::vector<int64_t>> find_open_entries(Connection& connection,
+                                               std::span<const Transfer> payments) {
+  // The limit is the number of one account's uploads that can each keep an entry.
+  constexpr std::string_view kQuery = R"(
+    SELECT column1, (
+      SELECT id FROM (
+        SELECT id, unix_time_s, kind, reference FROM journal
+        WHERE substr(debit_account, 1, 8) = substr(column2, 1, 8) AND debit_account || '' = column2
+        ORDER BY id DESC LIMIT 16) AS recent
+      WHERE kind = 'payment' AND reference = column3 AND unix_time_s BETWEEN column4 AND column5
+        AND id > (SELECT backup_journal_id FROM books)
+        AND NOT EXISTS (SELECT 1 FROM journal WHERE id > recent.id AND kind || '' <> 'payment'
+          AND substr(debit_account, 1, 8) = substr(column2, 1, 8) AND debit_account || '' = column2)
+        AND NOT EXISTS (SELECT 1 FROM journal WHERE id > recent.id AND kind <> 'payment'
+          AND credit_account = column2)
+      LIMIT 1)
+    FROM (VALUES {}) AS payment)";
+  // Each time zone's day starts on a quarter of an hour, and an entry must not span two days.
+  constexpr int64_t kQuarterHourS = 900;
+  std::vector<sql::Row> parameters;
+  for (const Transfer& payment : payments) {
+    const int64_t time_s = payment.unix_time_s;
+    parameters.push_back({parameters.size(), payment.debit_account, payment.reference,
+                          time_s - std::min(time_s % kPaymentPeriodS, time_s % kQuarterHourS),
+                          time_s});
+  }
+  ASSIGN_OR_RETURN(const auto rows, connection.query_by_rows(kQuery, parameters));
+  std::vector<int64_t> ids(payments.size());
+  for (const sql::Row& row : rows) ids.at(row[0].get_integer()) = row[1].get_integer();
+  return ids;
+}
+
+// Adds each of `payments` to the entry at its index in `ids`. Returns the entries' times by id.
+Result<std::map<int64_t, int64_t>> extend_entries(Connection& connection,
+                                                  std::span<const Transfer> payments,
+                                                  std::span<const int64_t> ids) {
+  // Each row conflicts. Unlike a join, this leaves the query planner no choice.
+  constexpr std::string_view kStatement = R"(
+    INSERT INTO journal VALUES {} ON CONFLICT (id) DO UPDATE
+    SET amount = journal.amount + excluded.amount,
+        chunk_count = journal.chunk_count + excluded.chunk_count
+    RETURNING id, unix_time_s)";
+  std::map<int64_t, int64_t> times;
+  if (payments.empty()) return times;
+  std::vector<sql::Row> parameters;
+  int64_t chunk_count = 0;
+  for (const Transfer& payment : payments) {
+    parameters.push_back(make_entry_row(ids[parameters.size()], payment));
+    chunk_count += payment.chunk_count;
+  }
+  ASSIGN_OR_RETURN(const auto rows, connection.query_by_rows(kStatement, parameters));
+  for (const sql::Row& row : rows) times[row[0].get_integer()] = row[1].get_integer();
+  RETURN_IF_ERROR(
+      connection.execute("UPDATE books SET payment_count = payment_count + $1", {chunk_count}));
+  RETURN_IF_ERROR(update_balances(connection, payments));
+  return times;
+}
+
 }  // namespace
 
 std::string_view get_kind_name(TransferKind kind) {
@@ -48,47 +118,35 @@ Result<int64_t> post_transfers(Connection& connection, std::span<const Transfer>
                                             {transfers.size(), chunk_count}));
   const int64_t first_id = last_id - std::ssize(transfers) + 1;
   std::vector<sql::Row> rows;
-  for (const Transfer& transfer : transfers) {
-    rows.push_back({first_id + std::ssize(rows), transfer.unix_time_s, get_kind_name(transfer.kind),
-                    transfer.debit_account, transfer.credit_account, transfer.amount.value,
-                    transfer.reference, transfer.chunk_count});
-  }
+  for (const Transfer& transfer : transfers)
+    rows.push_back(make_entry_row(first_id + std::ssize(rows), transfer));
   RETURN_IF_ERROR(connection.insert_rows("INSERT INTO journal VALUES {}", rows));
   RETURN_IF_ERROR(update_balances(connection, transfers));
   return first_id;
 }
 
-Result<PostedEntry> post_payment(Connection& connection, const Transfer& payment) {
-  // The limit is the number of one account's uploads that can each keep an entry.
-  constexpr std::string_view kStatement = R"(
-    UPDATE journal SET amount = amount + $3, chunk_count = chunk_count + $4 WHERE id = (
-      SELECT MAX(id) FROM (
-        SELECT id, unix_time_s, kind, reference FROM journal
-        WHERE substr(debit_account, 1, 8) = substr($1, 1, 8) AND debit_account || '' = $1
-        ORDER BY id DESC LIMIT 16) AS recent
-      WHERE kind = 'payment' AND reference = $2 AND unix_time_s BETWEEN $5 AND $6
-        AND id > (SELECT backup_journal_id FROM books)
-        AND NOT EXISTS (SELECT 1 FROM journal WHERE id > recent.id AND kind || '' <> 'payment'
-          AND substr(debit_account, 1, 8) = substr($1, 1, 8) AND debit_account || '' = $1)
-        AND NOT EXISTS (SELECT 1 FROM journal WHERE id > recent.id AND kind <> 'payment'
-          AND credit_account = $1))
-    RETURNING id, unix_time_s)";
-  // Each time zone's day starts on a quarter of an hour, and an entry must not span two days.
-  constexpr int64_t kQuarterHourS = 900;
-  const int64_t period_start = payment.unix_time_s - std::min(payment.unix_time_s % kPaymentPeriodS,
-                                                              payment.unix_time_s % kQuarterHourS);
-  ASSIGN_OR_RETURN(const auto row,
-                   connection.find_row(
-                       kStatement, {payment.debit_account, payment.reference, payment.amount.value,
-                                    payment.chunk_count, period_start, payment.unix_time_s}));
-  if (!row) {
-    ASSIGN_OR_RETURN(const int64_t id, post_transfers(connection, {&payment, 1}));
-    return PostedEntry{id, payment.unix_time_s};
+Result<std::vector<PostedEntry>> post_payments(Connection& connection,
+                                               std::span<const Transfer> payments) {
+  ASSIGN_OR_RETURN(const auto ids, find_open_entries(connection, payments));
+  std::vector<Transfer> new_entries;
+  std::vector<Transfer> additions;
+  std::vector<int64_t> open_ids;
+  for (size_t index = 0; index < payments.size(); ++index) {
+    (ids[index] == 0 ? new_entries : additions).push_back(payments[index]);
+    if (ids[index] != 0) open_ids.push_back(ids[index]);
   }
-  RETURN_IF_ERROR(connection.execute("UPDATE books SET payment_count = payment_count + $1",
-                                     {payment.chunk_count}));
-  RETURN_IF_ERROR(update_balances(connection, {&payment, 1}));
-  return PostedEntry{(*row)[0].get_integer(), (*row)[1].get_integer()};
+  ASSIGN_OR_RETURN(const auto times, extend_entries(connection, additions, open_ids));
+  int64_t next_id = 0;
+  if (!new_entries.empty()) {
+    ASSIGN_OR_RETURN(next_id, post_transfers(connection, new_entries));
+  }
+  std::vector<PostedEntry> entries;
+  entries.reserve(payments.size());
+  for (const int64_t id : ids) {
+    entries.push_back(id == 0 ? PostedEntry{next_id++, payments[entries.size()].unix_time_s}
+                              : PostedEntry{id, times.at(id)});
+  }
+  return entries;
 }
 
 Result<wire::ListHistoryResponse> list_history(Connection& connection, std::string_view name,

@@ -34,9 +34,11 @@ struct PostedEntry {
   int64_t unix_time_s = 0;
 };
 
-// Adds `payment` to a recent entry with its payer, reference and period, unless that precedes a
-// restored backup or an entry of another kind for the payer. Otherwise appends it.
-Result<PostedEntry> post_payment(Connection& connection, const Transfer& payment);
+// Adds each payment to a recent entry with its payer, reference and period, unless that precedes a
+// restored backup or an entry of another kind for the payer. Otherwise appends it. No two of
+// `payments` have the same payer and reference.
+Result<std::vector<PostedEntry>> post_payments(Connection& connection,
+                                               std::span<const Transfer> payments);
 
 Result<wire::ListHistoryResponse> list_history(Connection& connection, std::string_view name,
                                                const wire::ListHistoryRequest& request);

@@ -73,6 +73,30 @@ class ContentIndex {
     return payments;
   }
 
+  // Returns a copy of what concerns `orders`. Its changes count only once they are merged.
+  ContentIndex select_orders(std::span<const PaymentOrder> orders) const {
+    ContentIndex part;
+    const auto copy_payment = [&](const ChunkAddress& address) {
+      if (const auto found = payments_.find(address); found != payments_.end())
+        part.payments_.insert(*found);
+    };
+    for (const PaymentOrder& order : orders) {
+      copy_payment(order.address);
+      if (order.base_address) copy_payment(*order.base_address);
+      const auto bound = order.tag ? bound_addresses_.find(*order.tag) : bound_addresses_.end();
+      if (bound == bound_addresses_.end()) continue;
+      part.bound_addresses_.insert(*bound);
+      copy_payment(bound->second);
+    }
+    return part;
+  }
+
+  void merge_changes(ContentIndex part) {
+    bound_addresses_.merge(part.bound_addresses_);
+    for (auto& [address, payment] : part.payments_)
+      payments_.insert_or_assign(address, std::move(payment));
+  }
+
   void add_payment(const StoredPayment& payment) { payments_.emplace(payment.address, payment); }
 
   // Binds the order's tag to its address and returns true if the content is paid under that
@@ -124,26 +148,112 @@ Transfer make_transfer(std::span<const Payment> payments, const std::string& ref
           std::ssize(payments)};
 }
 
-Result<> insert_payments(Connection& connection, std::span<const Payment> payments,
-                         PostedEntry entry) {
-  std::vector<sql::Row> rows;
+void add_payment_rows(std::span<const Payment> payments, PostedEntry entry,
+                      std::vector<sql::Row>& rows) {
   for (const Payment& payment : payments) {
     rows.push_back(
         {payment.address, payment.price.value, entry.id, payment.unix_time_s - entry.unix_time_s});
   }
+}
+
+Result<> insert_payments(Connection& connection, std::span<const sql::Row> rows) {
   return connection.insert_rows("INSERT INTO payments VALUES {}", rows);
 }
 
-Result<> insert_unconfirmed_payments(Connection& connection, std::span<const Payment> payments,
-                                     const std::string& reference) {
-  ASSIGN_OR_RETURN(const PostedEntry entry,
-                   post_payment(connection, make_transfer(payments, reference)));
-  RETURN_IF_ERROR(insert_payments(connection, payments, entry));
-  std::vector<sql::Row> rows;
-  rows.reserve(payments.size());
-  for (const Payment& payment : payments) rows.push_back({entry.id, payment.address});
-  return connection.insert_rows("INSERT INTO unconfirmed_payments VALUES {}", rows);
-}
+// Decides batches in turn, in memory, and then writes all with one statement per table.
+class GroupCharge {
+ public:
+  GroupCharge(Connection& connection, ContentIndex contents, AccountMap accounts,
+              int64_t unix_time_s)
+      : connection_(connection),
+        contents_(std::move(contents)),
+        accounts_(std::move(accounts)),
+        unix_time_s_(unix_time_s) {}
+
+  // A refused batch changes nothing.
+  Result<BatchOutcome> add_batch(const PaymentBatch& batch) {
+    Actor actor{{batch.payer, {}}, batch.payer};
+    // The roster may have changed since the request arrived.
+    if (batch.member) {
+      ASSIGN_OR_RETURN(actor, resolve_actor(connection_, *batch.member));
+    }
+    const Result<> permission = actor.check_role(wire::TEAM_ROLE_WRITER, "a payment");
+    ContentIndex index = contents_.select_orders(batch.orders);
+    std::map<size_t, std::vector<Payment>> new_payments;  // By label.
+    Amount total;
+    std::vector<sql::Row> new_tags;
+    for (const PaymentOrder& order : batch.orders) {
+      if (order.price && !index.find_payment(order)) {
+        const Payment payment{order.address, *order.price, batch.payer, unix_time_s_};
+        new_payments[order.label_index].push_back(payment);
+        total += payment.price;
+        index.add_payment({payment, batch.reference});
+      }
+      if (permission && index.bind_tag(order, batch.payer)) new_tags.push_back(make_tag_row(order));
+    }
+    const std::string name = batch.payer.to_text();
+    Account& account = accounts_[name];
+    if (!new_payments.empty()) {
+      RETURN_IF_ERROR(permission);
+      RETURN_IF_ERROR(check_spendable(account, total));
+      RETURN_IF_ERROR(charge_budget(connection_, actor, total));
+      if (account.unpaid_earnings > Amount{}) earning_accounts_.insert(name);
+    }
+    account.balance -= total;
+    for (const auto& [label_index, payments] : new_payments)
+      add_payments(payments,
+                   batch.reference + labels_.add_label(actor, batch.labels.at(label_index)));
+    std::ranges::move(new_tags, std::back_inserter(tag_rows_));
+    BatchOutcome outcome{index.list_payments(batch.orders), account.balance};
+    contents_.merge_changes(std::move(index));
+    return outcome;
+  }
+
+  Result<> write_rows() {
+    std::vector<Transfer> transfers;
+    transfers.reserve(entries_.size());
+    for (const Entry& entry : entries_)
+      transfers.push_back(make_transfer(entry.payments, entry.reference));
+    ASSIGN_OR_RETURN(const auto posted, post_payments(connection_, transfers));
+    std::vector<sql::Row> payment_rows;
+    std::vector<sql::Row> unconfirmed_rows;
+    for (size_t index = 0; index < entries_.size(); ++index) {
+      add_payment_rows(entries_[index].payments, posted[index], payment_rows);
+      for (const Payment& payment : entries_[index].payments)
+        unconfirmed_rows.push_back({posted[index].id, payment.address});
+    }
+    RETURN_IF_ERROR(insert_payments(connection_, payment_rows));
+    RETURN_IF_ERROR(
+        connection_.insert_rows("INSERT INTO unconfirmed_payments VALUES {}", unconfirmed_rows));
+    RETURN_IF_ERROR(labels_.store_labels(connection_));
+    for (const std::string& name : earning_accounts_)
+      RETURN_IF_ERROR(deduct_spent_earnings(connection_, name));
+    return insert_tags(connection_, tag_rows_);
+  }
+
+ private:
+  struct Entry {
+    std::string reference;
+    std::vector<Payment> payments{};
+  };
+
+  void add_payments(std::span<const Payment> payments, const std::string& reference) {
+    const auto [position, is_new] =
+        entry_indexes_.try_emplace({payments.front().payer, reference}, entries_.size());
+    if (is_new) entries_.push_back({reference});
+    std::ranges::copy(payments, std::back_inserter(entries_[position->second].payments));
+  }
+
+  Connection& connection_;
+  ContentIndex contents_;
+  AccountMap accounts_;
+  int64_t unix_time_s_;
+  std::vector<Entry> entries_;
+  std::map<std::pair<AccountId, std::string>, size_t> entry_indexes_;
+  PaymentLabels labels_;
+  std::vector<sql::Row> tag_rows_;
+  std::set<std::string> earning_accounts_;
+};
 
 // Returns bytes that are equal for the payments of all variants of one content.
 std::string get_content_key(const Payment& payment) {
@@ -193,43 +303,31 @@ Result<ContentPayments> find_content_payments(Connection& connection,
   return index.list_payments(orders);
 }
 
-Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& batch) {
-  Actor actor{{batch.payer, {}}, batch.payer};
-  // The roster may have changed since the request arrived.
-  if (batch.member) {
-    ASSIGN_OR_RETURN(actor, resolve_actor(connection, *batch.member));
+Result<std::vector<Result<BatchOutcome>>> charge_batches(Connection& connection,
+                                                         std::span<const PaymentBatch> batches) {
+  std::vector<PaymentOrder> orders;
+  sql::Row payers;
+  std::vector<UnconfirmedPayment> saved_payments;
+  int64_t unix_time_s = 0;
+  for (const PaymentBatch& batch : batches) {
+    std::ranges::copy(batch.orders, std::back_inserter(orders));
+    payers.emplace_back(batch.payer.to_text());
+    std::ranges::copy(batch.saved_payments, std::back_inserter(saved_payments));
+    unix_time_s = batch.unix_time_s;
   }
-  const Result<> permission = actor.check_role(wire::TEAM_ROLE_WRITER, "a payment");
-  ASSIGN_OR_RETURN(ContentIndex index, ContentIndex::load(connection, batch.orders));
-  std::map<size_t, std::vector<Payment>> new_payments;  // By label.
-  Amount total;
-  std::vector<sql::Row> new_tags;
-  for (const PaymentOrder& order : batch.orders) {
-    if (order.price && !index.find_payment(order)) {
-      const Payment payment{order.address, *order.price, batch.payer, batch.unix_time_s};
-      new_payments[order.label_index].push_back(payment);
-      total += payment.price;
-      index.add_payment({payment, batch.reference});
-    }
-    if (permission && index.bind_tag(order, batch.payer)) new_tags.push_back(make_tag_row(order));
+  RETURN_IF_ERROR(confirm_payments(connection, saved_payments));
+  ASSIGN_OR_RETURN(ContentIndex contents, ContentIndex::load(connection, orders));
+  ASSIGN_OR_RETURN(AccountMap accounts, find_accounts(connection, payers));
+  GroupCharge charge(connection, std::move(contents), std::move(accounts), unix_time_s);
+  std::vector<Result<BatchOutcome>> outcomes;
+  outcomes.reserve(batches.size());
+  for (const PaymentBatch& batch : batches) {
+    const Result<BatchOutcome>& outcome = outcomes.emplace_back(charge.add_batch(batch));
+    // Unlike a refusal, a failed statement may have ended the transaction.
+    if (!outcome && is_temporary(outcome.error().code)) return std::unexpected(outcome.error());
   }
-  ASSIGN_OR_RETURN(const auto stored_account, find_account(connection, batch.payer.to_text()));
-  const Account account = stored_account.value_or(Account());
-  if (!new_payments.empty()) {
-    RETURN_IF_ERROR(permission);
-    RETURN_IF_ERROR(check_spendable(account, total));
-    RETURN_IF_ERROR(charge_budget(connection, actor, total));
-    for (const auto& [label_index, payments] : new_payments) {
-      ASSIGN_OR_RETURN(const std::string suffix,
-                       store_payment_label(connection, actor, batch.labels.at(label_index)));
-      RETURN_IF_ERROR(insert_unconfirmed_payments(connection, payments, batch.reference + suffix));
-    }
-    if (account.unpaid_earnings > Amount{}) {
-      RETURN_IF_ERROR(deduct_spent_earnings(connection, batch.payer.to_text()));
-    }
-  }
-  RETURN_IF_ERROR(insert_tags(connection, new_tags));
-  return BatchOutcome{index.list_payments(batch.orders), account.balance - total};
+  RETURN_IF_ERROR(charge.write_rows());
+  return outcomes;
 }
 
 Result<std::vector<Payment>> recover_payments(Connection& connection,
@@ -256,7 +354,9 @@ Result<std::vector<Payment>> recover_payments(Connection& connection,
   for (const auto& [key, entry] : entries) {
     const Transfer transfer = make_transfer(entry, "recovered");
     ASSIGN_OR_RETURN(const int64_t journal_id, post_transfers(connection, {&transfer, 1}));
-    RETURN_IF_ERROR(insert_payments(connection, entry, {journal_id, transfer.unix_time_s}));
+    std::vector<sql::Row> rows;
+    add_payment_rows(entry, {journal_id, transfer.unix_time_s}, rows);
+    RETURN_IF_ERROR(insert_payments(connection, rows));
     RETURN_IF_ERROR(add_recovered_spending(connection, key.first, sum_prices(entry)));
   }
   if (!refunds.empty()) RETURN_IF_ERROR(post_transfers(connection, refunds));

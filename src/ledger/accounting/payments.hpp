@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "ledger/accounting/accounts.hpp"
+#include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/team_access.hpp"
 
 namespace larkspur::accounting {
@@ -52,7 +53,8 @@ struct PaymentBatch {
   int64_t unix_time_s = 0;
   std::vector<PaymentOrder> orders;
   std::vector<std::string> labels{""};
-  std::optional<Credential> member{};  // If `payer` is a team.
+  std::optional<Credential> member{};                // If `payer` is a team.
+  std::vector<UnconfirmedPayment> saved_payments{};  // Are confirmed even if the batch is refused.
 };
 
 // For each order, the payment for its content, which may be that of another variant.
@@ -66,9 +68,11 @@ struct BatchOutcome {
   Amount balance;
 };
 
-// Pays for the unpaid contents that have a price, in one journal entry for each label, or fails as
-// check_spendable and charge_budget do.
-Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& batch);
+// For each batch in turn, pays for the unpaid contents that have a price, in one journal entry for
+// each label, or refuses the batch as check_spendable and charge_budget do. All payments get the
+// time of the last batch.
+Result<std::vector<Result<BatchOutcome>>> charge_batches(Connection& connection,
+                                                         std::span<const PaymentBatch> batches);
 
 // Records those of `payments` that the ledger tables lack, whatever their payers' balances, and
 // returns them. For payments that were proved before a restore. It refunds one whose payer has also

@@ -146,15 +146,17 @@ Result<wire::TransferFundsResponse> transfer_funds(Connection& connection,
   return response;
 }
 
-Result<std::string> store_payment_label(Connection& connection, const Actor& actor,
-                                        const std::string& label) {
+std::string PaymentLabels::add_label(const Actor& actor, const std::string& label) {
   if (label.empty() && !actor.is_team()) return "";
   const std::string member = actor.key.account.to_text();
   const std::string id = compute_sha256({member, label}).to_hex().substr(0, kLabelIdLength);
-  RETURN_IF_ERROR(connection.execute(
-      "INSERT INTO payment_labels VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING",
-      {actor.account.to_text(), id, member, sql::Blob{label}}));
+  rows_.push_back({actor.account.to_text(), id, member, sql::Blob{label}});
   return kLabelSeparator + id;
+}
+
+Result<> PaymentLabels::store_labels(Connection& connection) const {
+  return connection.insert_rows("INSERT INTO payment_labels VALUES {} ON CONFLICT DO NOTHING",
+                                rows_);
 }
 
 Result<wire::ListStatementResponse> list_statement(Connection& connection,

@@ -11,10 +11,17 @@ Result<wire::TransferFundsResponse> transfer_funds(Connection& connection,
                                                    const wire::TransferFundsRequest& request,
                                                    int64_t unix_time_s, Amount price_floor);
 
-// Stores `label` with its member. Returns the suffix by which the reference of a payment's journal
-// entry names both, which is empty if there is nothing to name.
-Result<std::string> store_payment_label(Connection& connection, const Actor& actor,
-                                        const std::string& label);
+// The labels of the payments of one transaction, each with its member.
+class PaymentLabels {
+ public:
+  // Returns the suffix by which the reference of a payment's journal entry names both, which is
+  // empty if there is nothing to name.
+  std::string add_label(const Actor& actor, const std::string& label);
+  Result<> store_labels(Connection& connection) const;
+
+ private:
+  std::vector<sql::Row> rows_;
+};
 
 Result<wire::ListStatementResponse> list_statement(Connection& connection,
                                                    const Credential& credential,

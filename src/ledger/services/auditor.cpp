@@ -51,6 +51,8 @@ Task<> Auditor::run_audits() {
     const Duration interval = co_await compute_interval();
     co_await sleep_for(context_.loop, context_.random.add_jitter(interval));
     co_await samples.wait_until_fewer_than(kMaxConcurrentSampleCount);
+    co_await context_.yield_to_payments();
+    if (context_.log.get_writer().get_state() == ledger_log::WriterState::kFenced) continue;
     samples.spawn(audit_sample());
   }
 }

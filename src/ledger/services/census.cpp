@@ -159,6 +159,17 @@ Task<Result<>> update_contacts(const Context& context, accounting::ContactMap re
   }
 }
 
+SnapshotPtr make_listing(const NodeMap& nodes, const NetworkParameters& parameters) {
+  std::vector<RecordPtr> records;
+  std::map<NodeId, Amount> prices;
+  for (const auto& [id, record] : nodes) {
+    records.push_back(record);
+    prices.emplace_hint(prices.end(), id, parameters.price_ceiling);
+  }
+  return std::make_shared<const NodeSnapshot>(std::move(records), nullptr, TimePoint(),
+                                              std::set<NodeId>(), std::move(prices));
+}
+
 Task<Result<>> wait_for_tasks(TaskScope& scope) {
   co_await scope.wait_for_all();
   co_return {};
@@ -267,6 +278,7 @@ Task<> Census::run_requested() {
   while (std::exchange(is_requested_, false)) {
     has_seen_change_ = true;
     latest_ = co_await run_census();
+    listing_ = nullptr;
     last_end_time_ = context_.loop.get_time();
     if (!std::exchange(has_warned_, !latest_) && !latest_) {
       spdlog::warn("cannot reach the nodes, so none is audited: {}", latest_.error().message);
@@ -294,7 +306,10 @@ Task<Result<wire::Census>> Census::run_census() {
   if (previous) {
     for (const RecordPtr& record : previous->get_records()) nodes[record->id] = record;
   }
-  const Result<> search = co_await find_all_nodes(context_, nodes);
+  NodeMap listed_nodes;
+  const Result<> search = co_await find_all_nodes(context_, listed_nodes);
+  if (search && !previous) listing_ = make_listing(listed_nodes, context_.get_parameters());
+  for (const auto& [id, record] : listed_nodes) nodes[id] = record;
   std::erase_if(nodes, [&](const auto& entry) { return registry_.is_revoked(entry.first); });
   co_await visit_nodes(context_, registry_, nodes, kConcurrency, inspect);
   NodeMap sources = co_await find_sources(context_, NodeSnapshot(answers.records));

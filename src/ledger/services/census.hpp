@@ -29,6 +29,9 @@ class Census {
   bool is_running() const { return runs_.get_task_count() > 0; }
   // Returns null unless the last run has reached a node.
   SnapshotPtr get_snapshot() const { return snapshot_; }
+  // Stands in for the snapshot during the minutes of a first run: the nodes that their sections
+  // list, each at the ceiling price. Returns null at other times, or if a listing has failed.
+  SnapshotPtr get_listing() const { return listing_; }
   // Returns the nodes that any run of the last days has reached, also in an earlier process.
   std::vector<RecordPtr> list_known_nodes() const;
   // Returns when a known node first failed a run or a probe since its last answer, if it has.
@@ -69,6 +72,7 @@ class Census {
   Result<wire::Census> latest_ =
       make_error(ErrorCode::kUnavailable, "the first count of the nodes is still running");
   SnapshotPtr snapshot_;
+  SnapshotPtr listing_;
   std::map<NodeId, KnownNode> known_nodes_;
   bool has_loaded_failure_times_ = false;
   bool is_requested_ = false;

@@ -118,6 +118,7 @@ Task<Result<size_t>> confirm_stored_payments(const Context& context, SnapshotPtr
       if (counts[index] > 0) batch.push_back(page[index]);
       if (batch.size() < (index + 1 < page.size() ? kConfirmationBatchSize : 1)) continue;
       confirmed_count += batch.size();
+      co_await context.yield_to_payments();
       CO_RETURN_IF_ERROR(
           co_await context.write_expiring(accounting::confirm_payments, std::exchange(batch, {})));
     }

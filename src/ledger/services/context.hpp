@@ -2,6 +2,7 @@
 
 #include "common/dht/group_finder.hpp"
 #include "common/rpc/network_context.hpp"
+#include "ledger/services/payment_admission.hpp"
 #include "ledger/services/replicated_database.hpp"
 
 namespace larkspur::ledger {
@@ -11,6 +12,14 @@ struct Context : NetworkContext {
   KeyPair key_pair;
   ReplicatedDatabase& log;
   GroupFinder& finder;
+  // Offloaded work shares it, because that outlasts a cancelled request.
+  std::shared_ptr<PaymentAdmission> admission = std::make_shared<PaymentAdmission>(loop);
+
+  // Precedes each step of a census or an audit. It takes longer as payments queue, at most 1 s.
+  Task<> yield_to_payments() const {
+    if (const Duration pause = admission->compute_pause(); pause >= 1ms)
+      co_await sleep_for(loop, pause);
+  }
 
   int64_t get_unix_seconds() const { return to_unix_seconds(loop.get_unix_time()); }
 

@@ -1,25 +1,37 @@
 #include "ledger/services/payment_service.hpp"
 
-#include <set>
-
 #include "common/core/async.hpp"
-#include "common/core/hash.hpp"
 #include "common/rpc/inspection_rpc.hpp"
-#include "ledger/accounting/confirmations.hpp"
 #include "ledger/services/bootstrap_files.hpp"
-#include "ledger/services/proof_codec.hpp"
+
+// Stands for both messages of Pay toward the RpcServer, which then neither parses nor serializes.
+struct larkspur::ledger::PaymentService::Body {
+  // NOLINTBEGIN(readability-identifier-naming): These are the methods of a protobuf message.
+  static bool ParseFromArray(const void* /*data*/, int /*size*/) { return true; }
+  static std::string GetTypeName() { return "PayRequest"; }
+  std::string SerializeAsString() { return std::move(bytes); }
+  // NOLINTEND(readability-identifier-naming)
+
+  std::string bytes;
+};
+
+template <>
+struct larkspur::Rpc<larkspur::ledger::PaymentService::Body> {
+  using Response = ledger::PaymentService::Body;
+  static constexpr MethodId kMethod = Rpc<wire::PayRequest>::kMethod;
+};
 
 namespace larkspur::ledger {
 namespace {
 
-// The signatures of a full batch take one core 30 ms or more, so several threads share them.
+// A thread gets about this many chunks at a time. The signatures of a full batch take one core 30
+// ms or more, and waking a thread for each small batch takes a seventh of the event loop.
 constexpr size_t kSliceSize = 16;
-// It only distinguishes two batches of one payer with one address, and batches that share it can
-// share a journal entry. Earlier releases stored all 32.
-constexpr size_t kStoredBatchIdSize = 8;
 constexpr Duration kAdoptionTimeout = 5s;
 constexpr Duration kLookupTimeout = 3s;
 constexpr CallOptions kPriceOptions{.timeout = 1s};
+// Each commit costs a flush of the disk, here and on each replica, and 500 bytes of log.
+constexpr Duration kCommitInterval = 10ms;
 
 std::vector<Result<Amount>> price_slice(const PricingInput& input, size_t first_index) {
   std::vector<Result<Amount>> prices;
@@ -33,80 +45,15 @@ std::vector<Result<Amount>> price_slice(const PricingInput& input, size_t first_
   return prices;
 }
 
-wire::PayResponse make_response(const ProofCodec& proofs, const accounting::PaymentBatch& batch,
-                                std::span<const Result<Amount>> prices,
-                                const accounting::BatchOutcome& outcome) {
-  wire::PayResponse response;
-  response.set_balance(outcome.balance.value);
-  std::set<ChunkAddress> charged_addresses;
-  for (size_t index = 0; index < batch.orders.size(); ++index) {
-    wire::PaymentResult& result = *response.add_results();
-    const auto& payment = outcome.payments[index];
-    if (!payment) {
-      const Error error =
-          prices[index] ? Error{ErrorCode::kCorruptData, "the tag is bound to an unpaid address"}
-                        : prices[index].error();
-      result.set_error_code(std::to_underlying(error.code));
-      result.set_error_message(error.message);
-      continue;
-    }
-    *result.mutable_proof() = proofs.sign_proof(*payment);
-    if (payment->address != batch.orders[index].address) {
-      result.set_paid_address(payment->address.to_bytes());
-      continue;
-    }
-    // An address that the batch repeats is reported as charged once.
-    result.set_is_charged(payment->payer == batch.payer &&
-                          payment->reference.starts_with(batch.reference) &&
-                          charged_addresses.insert(payment->address).second);
-  }
-  return response;
-}
-
-Task<Result<std::vector<accounting::UnconfirmedPayment>>> find_saved_payments(
-    const Context& context, AccountId payer, const wire::PayRequest& request) {
-  if (request.saved_addresses().empty()) co_return {};
-  if (std::cmp_greater(request.saved_addresses_size(), kMaxPaymentBatchSize)) {
-    co_return make_error(ErrorCode::kInvalidArgument, "saved_addresses has {} elements, over {}",
-                         request.saved_addresses_size(), kMaxPaymentBatchSize);
-  }
-  std::vector<ChunkAddress> addresses;
-  for (const std::string& bytes : request.saved_addresses()) {
-    CO_ASSIGN_OR_RETURN(addresses.emplace_back(), parse_id<ChunkAddress>(bytes, "saved_addresses"));
-  }
-  co_return co_await context.read_database(accounting::find_unconfirmed_payments, payer, addresses);
-}
-
-Result<> check_labels(const wire::PayRequest& request) {
-  const auto is_too_long = [](const std::string& label) {
-    return label.size() > kMaxPaymentLabelSize;
+// Returns a RequestGroups::Runner that calls `function` for each input, on one compute thread.
+auto make_compute_runner(EventLoop& loop, auto function) {
+  return [&loop, function](auto take_inputs) {
+    return run_offloaded(loop, WorkKind::kCompute, [function, take_inputs] {
+      std::vector<decltype(function(take_inputs().front()))> outputs;
+      for (auto& input : take_inputs()) outputs.push_back(function(input));
+      return Result<decltype(outputs)>(std::move(outputs));
+    });
   };
-  const auto lacks_label = [&](const wire::ChunkPayment& chunk) {
-    return std::cmp_greater(chunk.label_number(), request.labels_size());
-  };
-  if (request.labels_size() <= request.chunks_size() &&
-      std::ranges::none_of(request.labels(), is_too_long) &&
-      std::ranges::none_of(request.chunks(), lacks_label))
-    return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "a label is absent, surplus, or has more than {} bytes", kMaxPaymentLabelSize);
-}
-
-// A former member can compute a team's tags, but not these, and so cannot bind them from another
-// account.
-void scope_tags(const KeyPair& ledger_key, const AccountId& team, std::span<QuotedChunk> chunks) {
-  const Digest key = compute_hmac(ledger_key.seed.get_view(), "team tags" + team.key.to_bytes());
-  for (QuotedChunk& chunk : chunks) {
-    if (chunk.tag) chunk.tag->bytes = compute_hmac(key.get_view(), chunk.tag->get_view()).bytes;
-  }
-}
-
-// One transaction, so that the request waits for one round trip to the replicas.
-Result<accounting::BatchOutcome> confirm_and_charge(
-    sql::Connection& connection, std::span<const accounting::UnconfirmedPayment> saved_payments,
-    const accounting::PaymentBatch& batch) {
-  RETURN_IF_ERROR(accounting::confirm_payments(connection, saved_payments));
-  return accounting::charge_batch(connection, batch);
 }
 
 Task<> fetch_price(const Context& context, RecordPtr member, std::map<NodeId, Amount>& prices) {
@@ -142,112 +89,145 @@ PaymentService::PaymentService(const Context& context, RpcServer& server, NodeRe
       registry_(registry),
       beacons_(beacons),
       census_(census),
-      network_files_(network_files) {
+      network_files_(network_files),
+      request_reads_(context.loop, kSharedReadInterval,
+                     [&context](auto take_requests) {
+                       const auto read = [=](sql::Connection& connection, size_t group_size,
+                                             const KeyPair& key_pair) {
+                         return read_payment_requests(connection, take_requests(), group_size,
+                                                      key_pair);
+                       };
+                       return context.read_database(read, context.get_parameters().group_size,
+                                                    context.key_pair);
+                     }),
+      history_reads_(context.loop, kSharedReadInterval,
+                     [&context](auto take_queries) {
+                       return context.read_database([=](sql::Connection& connection) {
+                         return accounting::find_batch_histories(connection, take_queries());
+                       });
+                     }),
+      charges_(context.loop, kCommitInterval,
+               [&context](auto take_batches) {
+                 return context.write_expiring([take_batches](sql::Connection& connection) {
+                   return accounting::charge_batches(connection, take_batches());
+                 });
+               }),
+      pricings_(context.loop, 0s,
+                make_compute_runner(context.loop,
+                                    [](const Slice& slice) {
+                                      return price_slice(*slice.input, slice.first_index);
+                                    }),
+                kSliceSize),
+      encodings_(context.loop, 0s,
+                 make_compute_runner(context.loop,
+                                     [proofs = ProofCodec(context.get_codec(), context.key_pair)](
+                                         PaymentReceipt& receipt) {
+                                       return encode_response(proofs, std::move(receipt));
+                                     }),
+                 4 * kSliceSize) {
   server.add_method(this, &PaymentService::pay_batch);
 }
 
-Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest& request,
-                                                          IncomingRequest& incoming) {
-  CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, context_.get_parameters().group_size));
-  CO_RETURN_IF_ERROR(check_labels(request));
-  const auto credential = accounting::Credential::from_request(incoming.peer_key, request);
-  CO_ASSIGN_OR_RETURN(const auto caller,
-                      co_await context_.read_database(accounting::resolve_actor, credential));
-  accounting::PaymentBatch batch{
-      .payer = caller.account,
-      .reference = encode_hex(request.batch_id().substr(0, kStoredBatchIdSize))};
-  batch.labels.insert(batch.labels.end(), request.labels().begin(), request.labels().end());
-  if (caller.is_team()) {
-    batch.member = credential;
-    scope_tags(context_.key_pair, caller.account, chunks);
-  }
-  CO_ASSIGN_OR_RETURN(const auto account, co_await context_.read_database(accounting::find_account,
-                                                                          batch.payer.to_text()));
-  Result<> can_pay = caller.check_role(wire::TEAM_ROLE_WRITER, "a payment");
+Task<Result<PaymentService::Body>> PaymentService::pay_batch(const Body& /*request*/,
+                                                             IncomingRequest& incoming) {
+  CO_ASSIGN_OR_RETURN(auto request,
+                      co_await request_reads_.submit({incoming.peer_key, incoming.body}));
+  if (!request) co_return std::unexpected(request.error());
+  const accounting::PayerState& payer = request->payer;
+  Result<> can_pay = payer.actor.check_role(wire::TEAM_ROLE_WRITER, "a payment");
   if (can_pay)
-    can_pay = accounting::check_spendable(account.value_or(accounting::Account()),
-                                          context_.get_parameters().price_floor);
-  const PaymentAdmission::Claim claim{caller.key.account, can_pay.has_value(), chunks.size()};
-  CO_RETURN_IF_ERROR(admission_->acquire_permits(claim));
-  const Permits permits(
-      nullptr, [admission = admission_, claim](const void*) { admission->release_permits(claim); });
-  CO_ASSIGN_OR_RETURN(const auto saved_payments,
-                      co_await find_saved_payments(context_, batch.payer, request));
-  auto response =
-      co_await charge_chunks(std::move(batch), std::move(chunks), saved_payments, can_pay, permits);
-  // A client repeats its report only together with the batch.
-  if (!response && !is_temporary(response.error().code) && !saved_payments.empty())
-    CO_RETURN_IF_ERROR(
-        co_await context_.write_expiring(accounting::confirm_payments, saved_payments));
-  co_return response;
+    can_pay = accounting::check_spendable(payer.account, context_.get_parameters().price_floor);
+  const PaymentAdmission::Claim claim{payer.actor.key.account, can_pay.has_value(),
+                                      request->chunks.size()};
+  CO_RETURN_IF_ERROR(context_.admission->acquire_permits(claim));
+  const Permits permits(nullptr, [admission = context_.admission, claim](const void*) {
+    admission->release_permits(claim);
+  });
+
+  CO_RETURN_IF_ERROR(co_await apply_history(*request, can_pay));
+  PaymentReceipt receipt{request->batch.payer, request->batch.reference};
+  CO_RETURN_IF_ERROR(co_await compute_prices(std::move(request->chunks), permits, receipt));
+  for (size_t index = 0; index < receipt.prices.size(); ++index) {
+    if (receipt.prices[index]) request->batch.orders[index].price = *receipt.prices[index];
+  }
+  CO_ASSIGN_OR_RETURN(receipt.outcome, co_await charge_batch(std::move(request->batch)));
+  context_.admission->record_completion(claim);
+  receipt.batch_interval = context_.admission->compute_pause(claim.payer);
+  CO_ASSIGN_OR_RETURN(std::string response,
+                      co_await encodings_.submit(std::move(receipt), claim.chunk_count + 1));
+  co_return Body{std::move(response)};
 }
 
-Task<Result<wire::PayResponse>> PaymentService::charge_chunks(
-    accounting::PaymentBatch batch, std::vector<QuotedChunk> chunks,
-    std::vector<accounting::UnconfirmedPayment> saved_payments, Result<> can_pay, Permits permits) {
+Task<Result<>> PaymentService::apply_history(PaymentRequest& request, Result<> can_pay) {
   // This also reads the index pages of the addresses, so that the write lock is not held during
-  // disk reads. No signature is verified for paid content, or for a payer without funds.
-  batch.orders.assign(chunks.begin(), chunks.end());
-  CO_ASSIGN_OR_RETURN(const auto earlier, co_await context_.read_database(
-                                              accounting::find_content_payments, batch.orders));
-  for (size_t index = 0; index < chunks.size(); ++index) {
-    if (earlier[index]) chunks[index].quotes.clear();
-    if (!chunks[index].quotes.empty()) CO_RETURN_IF_ERROR(can_pay);
+  // disk reads.
+  CO_ASSIGN_OR_RETURN(auto history,
+                      co_await history_reads_.submit(std::move(request.history_query)));
+  request.batch.saved_payments = std::move(history.saved_payments);
+  bool has_offer = false;
+  for (size_t index = 0; index < request.chunks.size(); ++index) {
+    if (history.payments[index]) request.chunks[index].quotes.clear();
+    has_offer |= !request.chunks[index].quotes.empty();
   }
-
-  CO_ASSIGN_OR_RETURN(Prices prices, co_await compute_prices(std::move(chunks), permits));
-  for (size_t index = 0; index < prices.size(); ++index) {
-    if (prices[index]) batch.orders[index].price = *prices[index];
-  }
-  batch.unix_time_s = context_.get_unix_seconds();
-  CO_ASSIGN_OR_RETURN(auto outcome, co_await context_.write_expiring(
-                                        confirm_and_charge, std::move(saved_payments), batch));
-
-  co_return co_await run_offloaded(
-      context_.loop, WorkKind::kCompute,
-      [proofs = ProofCodec(context_.get_codec(), context_.key_pair), batch = std::move(batch),
-       prices = std::move(prices), permits,
-       outcome = std::move(outcome)] { return make_response(proofs, batch, prices, outcome); });
+  if (can_pay || !has_offer) co_return {};
+  // A client repeats its report only together with the batch.
+  request.batch.orders.clear();
+  request.batch.member.reset();
+  if (!request.batch.saved_payments.empty())
+    CO_RETURN_IF_ERROR(co_await charge_batch(std::move(request.batch)));
+  co_return can_pay;
 }
 
-Task<Result<PaymentService::Prices>> PaymentService::compute_prices(std::vector<QuotedChunk> chunks,
-                                                                    Permits permits) {
+Task<Result<accounting::BatchOutcome>> PaymentService::charge_batch(
+    accounting::PaymentBatch batch) {
+  batch.unix_time_s = context_.get_unix_seconds();
+  CO_ASSIGN_OR_RETURN(auto outcome, co_await charges_.submit(std::move(batch)));
+  co_return outcome;
+}
+
+Task<Result<>> PaymentService::compute_prices(std::vector<QuotedChunk> chunks, Permits permits,
+                                              PaymentReceipt& receipt) {
   CO_ASSIGN_OR_RETURN(SignerMap signers, co_await find_signers(chunks));
-  const auto input = std::make_shared<const PricingInput>(
+  CO_ASSIGN_OR_RETURN(const bool is_before_census, co_await lacks_census());
+  const auto input = receipt.input = std::make_shared<const PricingInput>(
       std::move(chunks), std::move(signers), context_.get_codec(), context_.get_parameters(),
-      beacons_.get_beacon(), census_.get_snapshot());
-  std::vector<Task<Prices>> slices;
+      beacons_.get_beacon(), is_before_census ? census_.get_listing() : census_.get_snapshot());
+  std::vector<Task<Result<Prices>>> slices;
   for (size_t first_index = 0; first_index < input->chunks.size(); first_index += kSliceSize) {
-    slices.push_back(
-        run_offloaded(context_.loop, WorkKind::kCompute,
-                      [input, first_index, permits] { return price_slice(*input, first_index); }));
+    slices.push_back(pricings_.submit({input, first_index, permits},
+                                      std::min(input->chunks.size() - first_index, kSliceSize)));
   }
-  Prices prices;
-  for (Prices& slice : co_await gather(context_.loop, std::move(slices))) {
-    std::ranges::move(slice, std::back_inserter(prices));
-  }
-  // A process that has no census yet knows no group, although the network has nodes.
-  bool lacks_groups = false;
-  if (!input->snapshot) {
-    CO_ASSIGN_OR_RETURN(lacks_groups, co_await context_.read_database(accounting::has_seen_node));
-  }
+  Prices& prices = receipt.prices;
+  for (Result<Prices>& slice : co_await gather(context_.loop, std::move(slices)))
+    std::ranges::move(slice.value(), std::back_inserter(prices));
   std::vector<Task<Result<>>> lookups;
   for (size_t index = 0; index < prices.size(); ++index) {
     // The nodes of the last census may have died since, and others have taken their place.
     const bool needs_lookup =
-        prices[index] ? lacks_groups
+        prices[index] ? is_before_census && !input->snapshot
                       : input->snapshot && prices[index].error().code == ErrorCode::kNoAgreement;
     if (!needs_lookup) continue;
-    lookups.push_back(run_with_timeout(context_.loop, kLookupTimeout,
-                                       reprice_after_lookup(input, index, prices[index], permits)));
+    lookups.push_back(run_with_timeout(
+        context_.loop, kLookupTimeout,
+        reprice_after_lookup(input, index, is_before_census, prices[index], permits)));
   }
-  if (lacks_groups && !lookups.empty())
+  const bool may_charge =
+      !lookups.empty() || std::ranges::any_of(prices, &Result<Amount>::has_value);
+  if (is_before_census && may_charge)
     lookups.push_back(run_with_timeout(context_.loop, kLookupTimeout, exchange_network_file()));
   for (const Result<>& result : co_await gather(context_.loop, std::move(lookups))) {
-    if (!result && lacks_groups)
+    if (!result && is_before_census)
       co_return make_busy_error("the ledger has not found the close groups yet");
   }
-  co_return prices;
+  co_return {};
+}
+
+Task<Result<bool>> PaymentService::lacks_census() {
+  if (census_.get_snapshot()) co_return false;
+  if (!has_seen_node_) {
+    CO_ASSIGN_OR_RETURN(has_seen_node_, co_await context_.read_database(accounting::has_seen_node));
+  }
+  co_return has_seen_node_ && !census_.get_snapshot();
 }
 
 Task<Result<>> PaymentService::exchange_network_file() {
@@ -259,12 +239,12 @@ Task<Result<>> PaymentService::exchange_network_file() {
 }
 
 Task<Result<>> PaymentService::reprice_after_lookup(std::shared_ptr<const PricingInput> input,
-                                                    size_t index, Result<Amount>& price,
-                                                    Permits permits) {
+                                                    size_t index, bool needs_member_prices,
+                                                    Result<Amount>& price, Permits permits) {
   CO_ASSIGN_OR_RETURN(auto nearest,
                       co_await context_.finder.find_nearest(
                           input->chunks[index].address, get_signer_rank_limit(input->parameters)));
-  if (!input->snapshot) {
+  if (needs_member_prices) {
     const QuotedChunk& chunk = input->chunks[std::exchange(index, 0)];
     SnapshotPtr snapshot = co_await inspect_group(context_, chunk, nearest);
     input =

@@ -1,6 +1,7 @@
 #include "ledger/services/request_admission.hpp"
 
 #include "common/core/scope_exit.hpp"
+#include "common/rpc/ledger_rpc.hpp"
 #include "ledger/sql/transaction_queue.hpp"
 
 namespace larkspur::ledger {
@@ -59,6 +60,8 @@ Task<> RequestAdmission::load_known_keys() {
 }
 
 Task<Result<Message>> RequestAdmission::handle_request(IncomingRequest& request) {
+  if (request.method == Rpc<wire::PayRequest>::kMethod)
+    CO_RETURN_IF_ERROR(context_.admission->check_backlog());
   const PublicKey key = request.peer_key;
   const IpAddress subnet = request.peer_endpoint.address.get_subnet();
   SlotPool* pool = select_pool(key, subnet);

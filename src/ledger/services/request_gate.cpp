@@ -67,6 +67,18 @@ bool accepts_unknown_state(const IncomingRequest& request) {
 
 }  // namespace
 
+RequestGate::RequestGate(const Context& context, NetworkPublisher& publisher,
+                         CheckpointImport& checkpoint_import, PaymentRecovery& recovery,
+                         NodePoll& node_poll, RequestHandler& inner)
+    : context_(context),
+      publisher_(publisher),
+      checkpoint_import_(checkpoint_import),
+      recovery_(recovery),
+      node_poll_(node_poll),
+      inner_(inner),
+      payment_checks_(context.loop, kSharedReadInterval,
+                      std::bind_front(&RequestGate::read_state_for_payments, this)) {}
+
 Task<Result<Message>> RequestGate::handle_request(IncomingRequest& request) {
   if (is_independent_of_log(request.method)) co_return co_await inner_.handle_request(request);
   const ledger_log::LogWriter& writer = context_.log.get_writer();
@@ -82,15 +94,8 @@ Task<Result<Message>> RequestGate::handle_request(IncomingRequest& request) {
   co_return response;
 }
 
-Task<Result<Message>> RequestGate::serve_in_one_term(IncomingRequest& request) {
-  const MethodId method = request.method;
+Task<Result<RequestGate::DatabaseState>> RequestGate::read_state(MethodId method) {
   auto term = co_await publisher_.wait_until_current();
-  // During a replay, the totals are those of the backup.
-  const ledger_log::WriterState state = context_.log.get_writer().get_state();
-  if (is_any_of<wire::CheckBooksRequest>(method) &&
-      (state == ledger_log::WriterState::kRecovering || state == ledger_log::WriterState::kWriting))
-    CO_RETURN_IF_ERROR(term);
-  if (is_diagnostic(method)) co_return co_await inner_.handle_request(request);
   if (term == 0U && !may_precede_replicas(method)) {
     CO_RETURN_IF_ERROR(co_await context_.log.wait_for_quorum());
     term = co_await publisher_.wait_until_current();
@@ -99,22 +104,46 @@ Task<Result<Message>> RequestGate::serve_in_one_term(IncomingRequest& request) {
   // Another process may just have published other prices. The periodic call reports a failure.
   if (is_any_of<wire::GetBeaconRequest, wire::PayRequest>(method))
     std::ignore = co_await publisher_.synchronize_with_database();
+  DatabaseState state{*term, context_.log.get_generation()};
+  state.completeness = co_await check_complete(method);
+  co_return state;
+}
 
-  const uint64_t generation = context_.log.get_generation();
-  Result<Message> response = co_await serve_request(request);
+Task<Result<std::vector<RequestGate::DatabaseState>>> RequestGate::read_state_for_payments(
+    PaymentChecks::InputSource take_requests) {
+  const size_t request_count = take_requests().size();
+  CO_ASSIGN_OR_RETURN(const DatabaseState state,
+                      co_await read_state(Rpc<wire::PayRequest>::kMethod));
+  co_return std::vector(request_count, state);
+}
+
+Task<Result<Message>> RequestGate::serve_diagnostic(IncomingRequest& request) {
+  const auto term = co_await publisher_.wait_until_current();
+  // During a replay, the totals are those of the backup.
+  const ledger_log::WriterState state = context_.log.get_writer().get_state();
+  if (is_any_of<wire::CheckBooksRequest>(request.method) &&
+      (state == ledger_log::WriterState::kRecovering || state == ledger_log::WriterState::kWriting))
+    CO_RETURN_IF_ERROR(term);
+  co_return co_await inner_.handle_request(request);
+}
+
+Task<Result<Message>> RequestGate::serve_in_one_term(IncomingRequest& request) {
+  if (is_diagnostic(request.method)) co_return co_await serve_diagnostic(request);
+  const bool is_payment = is_any_of<wire::PayRequest>(request.method);
+  auto reading = is_payment ? payment_checks_.submit({}) : read_state(request.method);
+  CO_ASSIGN_OR_RETURN(const DatabaseState state, co_await reading);
+  Result<Message> response = co_await serve_request(request, state.completeness);
   // A payment ends with a write, which has confirmed its reads. This saves it a second round trip.
-  const bool needs_confirmation =
-      response ? !is_any_of<wire::PayRequest>(method) : !is_temporary(response.error().code);
+  const bool needs_confirmation = response ? !is_payment : !is_temporary(response.error().code);
   if (!needs_confirmation) co_return response;
-  CO_RETURN_IF_ERROR(co_await context_.log.confirm_reads(*term));
+  CO_RETURN_IF_ERROR(co_await context_.log.confirm_reads(state.term));
   // The log's position on one server says nothing about the rows of another.
-  if (context_.log.get_generation() != generation)
+  if (context_.log.get_generation() != state.generation)
     co_return make_error(ErrorCode::kUnavailable, "the database's server has changed");
   co_return response;
 }
 
-Task<Result<Message>> RequestGate::serve_request(IncomingRequest& request) {
-  const Result<> check = co_await check_complete(request.method);
+Task<Result<Message>> RequestGate::serve_request(IncomingRequest& request, Result<> check) {
   if (check && moves_money(request)) CO_RETURN_IF_ERROR(co_await check_not_superseded(request));
   // Before the first set, `larkspur init` then does not wait for the catalog.
   if (check && (context_.log.has_replica_set() || !accepts_unknown_state(request)))

@@ -64,13 +64,23 @@ Result<int64_t> Connection::query_integer(std::string_view sql, const Row& param
   return row ? row->front().get_integer() : 0;
 }
 
-Result<> Connection::insert_rows(std::string_view sql, std::span<const Row> rows) {
+Result<std::vector<Row>> Connection::query_by_rows(std::string_view sql,
+                                                   std::span<const Row> rows) {
+  std::vector<Row> results;
   while (!rows.empty()) {
     const auto slice = take_slice(rows);
     Row parameters;
+    parameters.reserve(slice.size() * slice.front().size());
     for (const Row& row : slice) parameters.insert(parameters.end(), row.begin(), row.end());
-    RETURN_IF_ERROR(execute(expand_tuples(sql, slice.size(), slice.front().size()), parameters));
+    ASSIGN_OR_RETURN(
+        auto found, query_rows(expand_tuples(sql, slice.size(), slice.front().size()), parameters));
+    std::ranges::move(found, std::back_inserter(results));
   }
+  return results;
+}
+
+Result<> Connection::insert_rows(std::string_view sql, std::span<const Row> rows) {
+  RETURN_IF_ERROR(query_by_rows(sql, rows));
   return {};
 }
 

@@ -28,8 +28,8 @@ struct Value {
   Value(std::integral auto integer) : content(static_cast<int64_t>(integer)) {}
   Value(const std::convertible_to<std::string_view> auto& text) : content(std::string(text)) {}
   template <typename Enum>
-    requires std::is_enum_v<Enum>
-  Value(Enum enumerator) : content(static_cast<int64_t>(enumerator)) {}
+  requires std::is_enum_v<Enum> Value(Enum enumerator)
+      : content(static_cast<int64_t>(enumerator)) {}
   Value(Blob blob) : content(std::move(blob)) {}
   template <typename Tag>
   Value(const Bytes32<Tag>& id) : content(Blob{id.to_bytes()}) {}
@@ -84,6 +84,9 @@ class Connection {
   // a power loss and a failover.
   virtual Result<> commit_transaction(Access access) = 0;
 
+  // Outside a transaction, copies SQLite's write-ahead log to its file. It blocks no transaction.
+  virtual Result<> run_checkpoint() { return {}; }
+
   // Runs one statement. `visit` must not use this connection.
   virtual Result<> for_each_row(std::string_view sql, const Row& parameters,
                                 const RowVisitor& visit) = 0;
@@ -133,7 +136,8 @@ class Connection {
     return ids;
   }
 
-  // Runs `sql` with "{}" replaced by "($1, $2), ($3, $4), ...", in few round trips.
+  // Both run `sql` with "{}" replaced by "($1, $2), ($3, $4), ...", in few round trips.
+  Result<std::vector<Row>> query_by_rows(std::string_view sql, std::span<const Row> rows);
   Result<> insert_rows(std::string_view sql, std::span<const Row> rows);
   // `key_names` lists the columns of the primary key, with commas between them.
   Result<> delete_rows(std::string_view table, std::string_view key_names,

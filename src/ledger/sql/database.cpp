@@ -35,6 +35,7 @@ Result<std::shared_ptr<Database>> Database::from_url(const std::string& url, Acc
     const SqliteMode mode = access == Access::kRead ? choose_read_mode(path) : SqliteMode::kShared;
     auto database = std::make_shared<Database>([=] { return connect_to_sqlite(path, mode); },
                                                path == ":memory:");
+    database->is_shared_file_ = mode == SqliteMode::kShared && path != ":memory:";
     if (mode == SqliteMode::kShared) return database;
     std::error_code ignored;
     const std::string log_path = std::filesystem::canonical(path, ignored).string() + "-wal";
@@ -61,7 +62,7 @@ Result<std::shared_ptr<Database>> Database::from_url(const std::string& url, Acc
 Result<> Database::run_transaction(Access access, const TransactionBody& body, Duration timeout) {
   std::unique_lock memory_lock(memory_mutex_, std::defer_lock);
   if (is_in_memory_) memory_lock.lock();
-  ASSIGN_OR_RETURN(PooledConnection pooled, acquire_connection());
+  ASSIGN_OR_RETURN(PooledConnection pooled, acquire_connection(access));
   std::unique_ptr<Connection>& connection = pooled.connection;
   Result<> result = connection->begin_transaction(access, timeout);
   if (result) result = body(*connection);
@@ -76,7 +77,7 @@ Result<> Database::run_transaction(Access access, const TransactionBody& body, D
   const std::scoped_lock lock(pool_mutex_);
   if (pooled.generation != generation_) return result;
   if (is_reusable) {
-    idle_connections_.push_back(std::move(connection));
+    get_idle_connections(access).push_back(std::move(connection));
   } else {
     // After a failover the other connections are dead too, and each would cost a timeout.
     discard_connections();
@@ -84,18 +85,26 @@ Result<> Database::run_transaction(Access access, const TransactionBody& body, D
   return result;
 }
 
+Result<> Database::run_checkpoint() {
+  ASSIGN_OR_RETURN(PooledConnection pooled, acquire_connection(Access::kRead));
+  RETURN_IF_ERROR(pooled.connection->run_checkpoint());
+  const std::scoped_lock lock(pool_mutex_);
+  if (pooled.generation == generation_) idle_readers_.push_back(std::move(pooled.connection));
+  return {};
+}
+
 Result<> Database::copy_to_file(const std::string& path) {
-  ASSIGN_OR_RETURN(const PooledConnection pooled, acquire_connection());
+  ASSIGN_OR_RETURN(const PooledConnection pooled, acquire_connection(Access::kRead));
   const Result<> result = pooled.connection->copy_to_file(path);
   RETURN_IF_ERROR(check_unchanged());
   return result;
 }
 
-Result<Database::PooledConnection> Database::acquire_connection() {
+Result<Database::PooledConnection> Database::acquire_connection(Access access) {
   std::unique_lock lock(pool_mutex_);
-  if (!idle_connections_.empty()) {
-    PooledConnection pooled{std::move(idle_connections_.back()), generation_};
-    idle_connections_.pop_back();
+  if (ConnectionList& idle = get_idle_connections(access); !idle.empty()) {
+    PooledConnection pooled{std::move(idle.back()), generation_};
+    idle.pop_back();
     return pooled;
   }
   lock.unlock();
@@ -107,8 +116,13 @@ Result<Database::PooledConnection> Database::acquire_connection() {
   return PooledConnection{std::move(connection), generation_};
 }
 
+Database::ConnectionList& Database::get_idle_connections(Access access) {
+  return access == Access::kWrite && is_shared_file_ ? idle_writers_ : idle_readers_;
+}
+
 void Database::discard_connections() {
-  idle_connections_.clear();
+  idle_readers_.clear();
+  idle_writers_.clear();
   ++generation_;
 }
 

@@ -33,6 +33,11 @@ class Database {
   Result<> run_transaction(Access access, const TransactionBody& body,
                            Duration timeout = kStatementTimeout);
 
+  // Whether it is an SQLite file that others share, whose commits are faster if another thread
+  // calls run_checkpoint.
+  bool is_shared_file() const { return is_shared_file_; }
+  Result<> run_checkpoint();
+
   // Copies a snapshot of an SQLite database into the empty file at `path`, without decoding its
   // rows.
   Result<> copy_to_file(const std::string& path);
@@ -49,8 +54,11 @@ class Database {
     uint64_t generation = 0;
   };
 
-  Result<PooledConnection> acquire_connection();
-  // Needs `pool_mutex_`.
+  using ConnectionList = std::vector<std::unique_ptr<Connection>>;
+
+  Result<PooledConnection> acquire_connection(Access access);
+  // These two need `pool_mutex_`.
+  ConnectionList& get_idle_connections(Access access);
   void discard_connections();
 
   Connector connect_;
@@ -59,7 +67,11 @@ class Database {
   bool is_in_memory_;
   std::mutex memory_mutex_;
   std::mutex pool_mutex_;
-  std::vector<std::unique_ptr<Connection>> idle_connections_;
+  bool is_shared_file_ = false;
+  // An SQLite connection drops its page cache when another one has committed, so writes keep their
+  // own connections to a shared file.
+  ConnectionList idle_readers_;
+  ConnectionList idle_writers_;
   std::atomic<uint64_t> generation_ = 0;
   std::optional<int64_t> server_id_;  // Of the newest connection.
 };

@@ -35,11 +35,21 @@ class SqliteConnection final : public Connection {
  public:
   explicit SqliteConnection(sqlite::Database database) : database_(std::move(database)) {}
 
-  Result<> begin_transaction(Access access, Duration /*timeout*/) override {
+  Result<> begin_transaction(Access access, Duration timeout) override {
+    // Each page that a savepoint or statement changes is first copied to a temporary file, unless
+    // those are in memory. A long transaction may sort whole tables, and so needs the files.
+    const bool is_short_write = access == Access::kWrite && timeout <= kStatementTimeout;
+    if (is_short_write != has_temporary_memory_) {
+      RETURN_IF_ERROR(
+          run_script(is_short_write ? "PRAGMA temp_store = MEMORY" : "PRAGMA temp_store = FILE"));
+      has_temporary_memory_ = is_short_write;
+    }
     return execute(access == Access::kWrite ? "BEGIN IMMEDIATE" : "BEGIN");
   }
 
   Result<> commit_transaction(Access /*access*/) override { return execute("COMMIT"); }
+
+  Result<> run_checkpoint() override { return run_script("PRAGMA wal_checkpoint(PASSIVE)"); }
 
   Result<> for_each_row(std::string_view sql, const Row& parameters,
                         const RowVisitor& visit) override {
@@ -93,11 +103,17 @@ class SqliteConnection final : public Connection {
   }
 
  private:
+  Result<> run_script(const std::string& script) {
+    const Result<> result = database_.execute_script(script);
+    return result ? result : make_database_error(result.error());
+  }
+
   std::string_view get_columns_query() const override {
     return "SELECT name, upper(type), pk FROM pragma_table_info($1) ORDER BY cid";
   }
 
   sqlite::Database database_;
+  bool has_temporary_memory_ = false;
 };
 
 }  // namespace
@@ -110,6 +126,9 @@ Result<std::unique_ptr<Connection>> connect_to_sqlite(const std::string& path, S
                                     .reads_log = reads_log,
                                     .cache_size = 32 * kMiB});
   if (!database) return make_database_error(database.error());
+  // A commit runs a checkpoint only beyond 64 MiB. By then run_checkpoint has done most of it.
+  if (const auto result = database->execute_script("PRAGMA wal_autocheckpoint = 16384"); !result)
+    return make_database_error(result.error());
   return std::make_unique<SqliteConnection>(std::move(*database));
 }
 

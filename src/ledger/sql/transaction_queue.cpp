@@ -10,6 +10,7 @@ namespace {
 // PostgreSQL slows all readers down once a transaction has more than 64 subtransactions.
 constexpr size_t kMaxWriteGroupSize = 32;
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kCheckpointInterval = 200ms;
 
 // Fails only if the whole transaction has failed. The result of `body` is stored in `status`.
 Result<> run_under_savepoint(Connection& connection, const TransactionBody& body,
@@ -30,6 +31,7 @@ TransactionQueue::TransactionQueue(EventLoop& loop, std::shared_ptr<Database> da
       reads_{Access::kRead, 1, kStatementTimeout, Condition(loop), {}},
       scans_{Access::kRead, 1, kScanTimeout, Condition(loop), {}},
       writes_{Access::kWrite, kMaxWriteGroupSize, kStatementTimeout, Condition(loop), {}},
+      checkpoints_(loop),
       workers_(loop) {
   workers_.spawn(run_worker(writes_));
   workers_.spawn(run_worker(scans_));
@@ -67,11 +69,22 @@ Task<> TransactionQueue::run_worker(Lane& lane) {
       continue;
     }
     auto statuses = co_await run_group(lane, jobs);
+    if (&lane == &writes_ && database_->is_shared_file() && checkpoints_.get_task_count() == 0)
+      checkpoints_.spawn(run_checkpoint());
     for (size_t index = 0; index < jobs.size(); ++index) {
       jobs[index]->status = std::move(statuses[index]);
       jobs[index]->done.notify_all();
     }
   }
+}
+
+Task<> TransactionQueue::run_checkpoint() {
+  // After a failure, a later commit runs the checkpoint.
+  std::ignore = co_await run_offloaded(loop_, WorkKind::kBlockingIo,
+                                       std::bind_front(&Database::run_checkpoint, database_));
+  // The log restarts only after a checkpoint that no commit has overlapped, which is a commit's
+  // own.
+  co_await sleep_for(loop_, kCheckpointInterval);
 }
 
 Task<std::vector<Result<>>> TransactionQueue::run_group(const Lane& lane, Jobs jobs) {

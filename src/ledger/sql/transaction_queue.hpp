@@ -27,8 +27,8 @@ class TransactionQueue {
  public:
   static constexpr size_t kMaxQueueLength = 4096;
   static constexpr size_t kReaderCount = 4;
-  // The readers, one writer and one scanner.
-  static constexpr size_t kThreadCount = kReaderCount + 2;
+  // The readers, and one each for writes, scans and checkpoints.
+  static constexpr size_t kThreadCount = kReaderCount + 3;
 
   // Is the body of every write transaction. Its second argument runs the queued writes.
   using WriteWrapper = std::function<Result<>(Connection&, const TransactionBody&)>;
@@ -78,6 +78,7 @@ class TransactionQueue {
 
   Task<Result<>> run_job(Lane& lane, TransactionBody body);
   Task<> run_worker(Lane& lane);
+  Task<> run_checkpoint();
   // Returns one status per job.
   Task<std::vector<Result<>>> run_group(const Lane& lane, Jobs jobs);
 
@@ -88,6 +89,7 @@ class TransactionQueue {
   Lane scans_;
   Lane writes_;
   std::optional<TimePoint> last_warning_time_;
+  TaskScope checkpoints_;
   TaskScope workers_;
 };
 
