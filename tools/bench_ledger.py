@@ -223,7 +223,7 @@ class Testbed:
                 process.stdout.readline()
                 elapsed_s = time.monotonic() - start_time
                 visit_count = self.count_census_visits() - earlier_visit_count
-                usage = {"census_nodes_per_s": round(visit_count / elapsed_s)}
+                usage: Json = {"census_nodes_per_s": round(visit_count / elapsed_s)}
                 if pid == self.network.ledgers[0].pid:
                     usage["ledger_cores"] = round(
                         (get_cpu_seconds([pid]) - start_seconds) / elapsed_s, 2

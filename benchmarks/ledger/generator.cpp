@@ -12,6 +12,11 @@ IpAddress make_loopback_address(size_t first_subnet, size_t index) {
   return *IpAddress::from_text(fmt::format("127.{}.{}.1", first_subnet + index / 256, index % 256));
 }
 
+Task<Result<>> open_account(Generator& generator, Transport& transport) {
+  CO_RETURN_IF_ERROR(co_await generator.call(transport, wire::OpenAccountRequest()));
+  co_return {};
+}
+
 }  // namespace
 
 void run_in_parallel(size_t count, const std::function<void(size_t)>& function) {
@@ -35,17 +40,13 @@ Result<std::unique_ptr<TlsTransport>> Generator::create_transport(const KeyPair&
 
 Result<std::vector<std::unique_ptr<TlsTransport>>> Generator::connect_payers(size_t payer_count) {
   constexpr size_t kConcurrency = 250;
-  const auto connect = [this](Transport& transport) -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(co_await call(transport, wire::OpenAccountRequest()));
-    co_return {};
-  };
   std::vector<std::unique_ptr<TlsTransport>> payers;
   for (size_t index = 0; index < payer_count; ++index) {
     loop.run_task(tasks.wait_until_fewer_than(kConcurrency));
     ASSIGN_OR_RETURN(payers.emplace_back(),
                      create_transport(derive_key("payer", index),
                                       {.source_address = make_loopback_address(10, index)}));
-    spawn(connect(*payers.back()));
+    spawn(open_account(*this, *payers.back()));
   }
   RETURN_IF_ERROR(wait_for_all());
   return payers;

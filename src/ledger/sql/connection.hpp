@@ -28,8 +28,8 @@ struct Value {
   Value(std::integral auto integer) : content(static_cast<int64_t>(integer)) {}
   Value(const std::convertible_to<std::string_view> auto& text) : content(std::string(text)) {}
   template <typename Enum>
-  requires std::is_enum_v<Enum> Value(Enum enumerator)
-      : content(static_cast<int64_t>(enumerator)) {}
+    requires std::is_enum_v<Enum>
+  Value(Enum enumerator) : content(static_cast<int64_t>(enumerator)) {}
   Value(Blob blob) : content(std::move(blob)) {}
   template <typename Tag>
   Value(const Bytes32<Tag>& id) : content(Blob{id.to_bytes()}) {}
