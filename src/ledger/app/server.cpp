@@ -2,10 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "common/core/async.hpp"
 #include "common/core/file.hpp"
+#include "common/platform/process.hpp"
 #include "common/transport/threaded_transport.hpp"
 #include "common/transport/tls_transport.hpp"
 #include "ledger/app/alert_command.hpp"
@@ -20,6 +19,15 @@ constexpr size_t kRecordCacheSize = 32768;
 constexpr Duration kMinAuditInterval = 1ms;
 // Half of the time after which a container engine kills a process that it stops.
 constexpr Duration kAlertDrainTimeout = 5s;
+
+// Every payment passes the event loop and the database's writer, so those and the readers must not
+// wait for a core behind the signatures.
+size_t count_compute_threads() {
+  constexpr size_t kReservedCoreCount = 3;
+  return std::clamp<size_t>(platform::count_usable_cores(), 2 + kReservedCoreCount,
+                            16 + kReservedCoreCount) -
+         kReservedCoreCount;
+}
 
 Result<Endpoint> get_listen_endpoint(const ServeOptions& options, const NetworkConfig& network) {
   const HostPort listen =
@@ -94,7 +102,7 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   ASSIGN_OR_RETURN(auto database, open_database(directory, options, network));
 
   // One more blocking thread resolves names and writes files, and one watches the format version.
-  AsioLoop loop({.compute_thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U),
+  AsioLoop loop({.compute_thread_count = count_compute_threads(),
                  .blocking_io_thread_count = ledger::ReplicatedDatabase::kThreadCount + 2});
   TransportOptions dialing_options{.key_pair = key_pair,
                                    .network_id = network.id,

@@ -24,6 +24,11 @@ constexpr int kDelayGrowthFactor = 4;
 // After this many grace periods, the challenges and the suspension of an absent node end.
 constexpr int kExpiryFactor = 7;
 
+// Such a process could not record its results.
+bool is_follower(const Context& context) {
+  return context.log.get_writer().get_state() == ledger_log::WriterState::kFenced;
+}
+
 Task<bool> is_too_full_for_copy(Transport& transport, RecordPtr node, ChunkAddress address) {
   wire::OfferChunksRequest request;
   request.add_addresses(address.to_bytes());
@@ -52,7 +57,7 @@ Task<> Auditor::run_audits() {
     co_await sleep_for(context_.loop, context_.random.add_jitter(interval));
     co_await samples.wait_until_fewer_than(kMaxConcurrentSampleCount);
     co_await context_.yield_to_payments();
-    if (context_.log.get_writer().get_state() == ledger_log::WriterState::kFenced) continue;
+    if (is_follower(context_)) continue;
     samples.spawn(audit_sample());
   }
 }
@@ -121,6 +126,7 @@ Duration Auditor::compute_repeat_delay(Duration age) const {
 
 Task<> Auditor::repeat_challenges() {
   while (true) {
+    while (is_follower(context_)) co_await sleep_for(context_.loop, 1s);
     const auto due = co_await context_.read_database(accounting::list_due_challenges,
                                                      context_.get_unix_seconds(), grace_period_,
                                                      kMaxConcurrentSampleCount);

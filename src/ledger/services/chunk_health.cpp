@@ -106,7 +106,8 @@ Delivery classify_payment(const Context& context, const NodeSnapshot& snapshot,
 }  // namespace
 
 Task<Result<size_t>> confirm_stored_payments(const Context& context, SnapshotPtr snapshot) {
-  const CopySearch search{.max_node_count = context.get_parameters().group_size};
+  const CopySearch search{.max_node_count = context.get_parameters().group_size,
+                          .pause = [&context] { return context.yield_to_payments(); }};
   size_t confirmed_count = 0;
   for (UnconfirmedPayment cursor;;) {
     CO_ASSIGN_OR_RETURN(const auto page,
@@ -132,8 +133,10 @@ Task<Result<>> sample_copy_counts(const Context& context, SnapshotPtr snapshot,
   const size_t full_count = context.get_parameters().get_copy_count();
   CO_ASSIGN_OR_RETURN(const auto sample,
                       co_await context.read_database(draw_sample, context.random()));
-  const auto counts =
-      co_await count_copies(context, snapshot, list_addresses(sample), {full_count});
+  const auto counts = co_await count_copies(context, snapshot, list_addresses(sample),
+                                            {.sufficient_count = full_count, .pause = [&context] {
+                                               return context.yield_to_payments();
+                                             }});
   std::vector<int64_t> histogram(full_count + 1);
   for (size_t index = 0; index < sample.size(); ++index) {
     const Delivery delivery = classify_payment(context, *snapshot, sample[index], counts[index]);

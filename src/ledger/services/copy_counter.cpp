@@ -61,6 +61,7 @@ Round plan_round(const NodeSnapshot& snapshot, std::span<const Tally> tallies,
 
 Task<> query_node(Search& search, RecordPtr node, std::span<const size_t> indexes,
                   std::span<Tally> tallies, Semaphore::Permit /*permit*/) {
+  if (search.pause) co_await search.pause();
   const size_t batch_size = search.reads_chunks ? kReadBatchSize : kMaxInspectionBatchSize;
   while (!indexes.empty()) {
     const auto batch = indexes.first(std::min(indexes.size(), batch_size));

@@ -8,7 +8,8 @@ namespace larkspur::ledger {
 struct CopySearch {
   size_t sufficient_count = 1;  // The search for an address ends at this many copies.
   size_t max_node_count = std::numeric_limits<size_t>::max();  // Asked per address.
-  bool reads_chunks = false;  // Whether each node verifies its copy.
+  bool reads_chunks = false;        // Whether each node verifies its copy.
+  std::function<Task<>()> pause{};  // Optional. It precedes the requests to each node.
 };
 
 // Returns for each address how many nodes of `snapshot` list it in a trusted index now. It asks the
