@@ -320,7 +320,7 @@ def test_report_lists_files_without_download_or_link(client, tmp_path):
     client.run_command("put", card, "--into", "Film", "--verify")
     link = client.run_command("put", write_random_file(tmp_path / "unverified.wav", 10))["link"]
     # `put` ends with three receipts, while the other copies are still on their way.
-    wait_until(lambda: client.run_command("verify", link)["result"] == "intact", 120, "5 copies")
+    wait_until(lambda: client.try_command("verify", link).exit_status == 0, 120, "5 copies")
     report = tmp_path / "report.csv"
     client.run_command("verify", link, "--report", report)
     assert link[:20] not in report.read_text()

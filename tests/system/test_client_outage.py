@@ -52,7 +52,7 @@ def test_any_five_of_seven_holders_make_a_source_safe_to_erase(network, tmp_path
     link = network.client.run_command("put", source)["link"]
 
     def has_all_copies():
-        chunks = network.client.run_command("verify", link)["chunks"]
+        chunks = network.client.try_command("verify", link).output["chunks"]
         return all(len(chunk["holders"]) == 7 for chunk in chunks)
 
     wait_until(has_all_copies, 60, "the standbys have every chunk")

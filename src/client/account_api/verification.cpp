@@ -14,6 +14,13 @@ namespace larkspur {
 namespace {
 
 constexpr size_t kMaxConcurrentUploadCount = 16;
+// `put` ends at a majority of receipts, so the other holders of a new upload may lack it briefly.
+constexpr Duration kMaxSettleDuration = 5s;
+
+Duration choose_settle_duration(const Job& job) {
+  return std::min(kMaxSettleDuration,
+                  job.get_options().retry_duration.value_or(kMaxSettleDuration));
+}
 
 // Verifies the uploads of the catalog concurrently.
 class CatalogVerifier {
@@ -74,7 +81,8 @@ class CatalogVerifier {
   // An upload whose holders cannot be asked is "not_checked", and does not stop the others.
   Task<Result<>> verify_upload(const wire::CatalogEntry& upload, const std::string& name) {
     CO_ASSIGN_OR_RETURN(const LinkPath location, LinkPath::from_text(upload.link()));
-    ChunkProber prober(job_);
+    ChunkProber prober(job_, {}, choose_settle_duration(job_));
+    prober.skip_wait_for_missing();
     prober.enable_progress();
     auto probed = co_await probe_tree(
         job_, prober, location,
@@ -152,7 +160,8 @@ Task<Result<LinkVerification>> Account::verify_upload(Job& job, std::string uplo
   CO_RETURN_IF_ERROR(report.check_path());
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_location(job, std::move(upload)));
   observer.on_resolved();
-  ChunkProber prober(job, observer.on_probed);
+  ChunkProber prober(job, observer.on_probed, choose_settle_duration(job));
+  prober.skip_wait_for_missing();
   Result<TreeProbe> probed = co_await probe_tree(
       job, prober, location, {.sample_size = options.sample_size, .probes_siblings = true});
   co_await record_link_verdict(*this, job, prober, location, probed);

@@ -80,10 +80,13 @@ std::vector<std::string> describe_verdict(const QueuedJob& job,
   } else if (job.is_copied() && job.state() == QueuedJob::RUNNING &&
              job.progress().phase() == "rereading") {
     lines.emplace_back("Copied: pause the job to remove the card now. It is NOT SAFE TO ERASE");
+  } else if (job.is_copied() && job.state() == QueuedJob::RUNNING) {
+    // Only a running job watches its copies.
+    lines.emplace_back("Copied: the card can be removed, but is NOT SAFE TO ERASE");
   } else if (job.is_copied() && job.state() <= QueuedJob::SAVED) {
     lines.push_back(fmt::format(
-        "Copied{}: {} NOT SAFE TO ERASE", describe_copy_time(job),
-        has_ended(job.state()) ? "the card is" : "the upload needs a copy or the card, which is"));
+        "Copied{}, but NOT SAFE TO ERASE{}", describe_copy_time(job),
+        has_ended(job.state()) ? "" : ". The upload needs the card only if its copies are gone"));
   } else if (job.options().should_verify() && has_ended(job.state())) {
     lines.emplace_back("NOT SAFE TO ERASE");
   }

@@ -142,7 +142,7 @@ Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<ChunkChallenge
     } else if (!*probe) {
       co_return;
     } else if (is_replicated(**probe) || loop.get_time() >= settle_deadline_ ||
-               ((*probe)->holders.empty() && policy.has_lost_chunk())) {
+               ((*probe)->holders.empty() && (!waits_for_missing_ || policy.has_lost_chunk()))) {
       if (has_waited && !is_replicated(**probe))
         policy.raise_failed_replication_wait(earlier_wait_ + duration);
       if (!is_replicated(**probe) && !std::exchange(has_revoked_leases_, true))

@@ -57,6 +57,8 @@ class ChunkProber {
   void enable_second_round() { has_second_round_ = true; }
   // From now on, each chunk that is given or fetched also yields stored challenges.
   void enable_stored_challenges() { stores_challenges_ = true; }
+  // From now on, only a chunk that some node has proved is probed again.
+  void skip_wait_for_missing() { waits_for_missing_ = false; }
   // Lets the later probes wait for `settle_duration` again.
   void renew_settle_deadline(Duration settle_duration);
   // Forgets all results, so that start_probe probes each chunk again. No probe may be running.
@@ -84,6 +86,7 @@ class ChunkProber {
   bool has_progress_ = false;
   bool has_second_round_ = false;
   bool stores_challenges_ = false;
+  bool waits_for_missing_ = true;
   bool has_revoked_leases_ = false;
   Semaphore fetch_slots_;
   std::map<ChunkAddress, ChunkChallenge> unused_challenges_;

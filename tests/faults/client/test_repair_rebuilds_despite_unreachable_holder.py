@@ -27,7 +27,9 @@ def test_repair_rebuilds_despite_unreachable_holder(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "network", 7))
     client = devnet.client
     link = client.run_command("put", write_random_file(directory / "a.mov", 3 * MIB))["link"]
-    wait_until(lambda: client.run_command("verify", link)["min_copy_count"] == 7, 60, "7 copies")
+    wait_until(
+        lambda: client.try_command("verify", link).output["min_copy_count"] == 7, 60, "7 copies"
+    )
     address = list_full_chunks(client.home)[0]
     corrupt_all_copies(devnet.directory, [address])
     before = client.try_command("verify", link, "--retry-for", 0).output

@@ -67,7 +67,7 @@ export function describeVerdict(job) {
   }
   if (!job.is_copied) return [name, className, `Do not erase the card.${skipped}`];
   // Only a running job watches its copies.
-  const removal = job.state !== "running" ? "The upload needs a copy or the card."
+  const removal = job.state !== "running" ? "The upload needs the card again only if its copies are gone."
     : job.progress?.phase === "rereading" ? "Pause the job to remove the card now." : "You can remove the card.";
   return [`COPIED · ${name}`, className, `${removal} Do not erase it yet.${skipped}`];
 }
