@@ -64,6 +64,17 @@ Result<> check_replicated(const Job& job, const TreeProbe& probe) {
   return probe.check_replicated(job.get_network().parameters.group_size);
 }
 
+// `put` can list a replaced link again as another upload, to which that link then leads. If the
+// files are only in the project that has replaced it, this returns the link of that project.
+Task<Link> select_listed_link(Job& job, const CatalogIndex& index, LinkPath location,
+                              const PathSelection* selection) {
+  const auto files = co_await find_listed_files(job.get_reader(), index, location, selection);
+  const auto upload = index.find_link(location.link.to_text());
+  if (!files || (upload && upload->link() == files->location.link.to_text()))
+    co_return location.link;
+  co_return files->location.link;
+}
+
 // Returns nullopt for an omission that does not deny the verdict.
 std::optional<std::string_view> find_remedy(OmissionReason reason) {
   switch (reason) {
@@ -358,7 +369,9 @@ Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
       if (!content.has_passed()) co_return content;
     }
     if (is_catalog_confirmed) break;
-    CO_RETURN_IF_ERROR(co_await confirm_catalog_entry(job_, catalog_, location_.link));
+    const Link link = co_await select_listed_link(job_, catalog_.get_snapshot().get_index(),
+                                                  location_, selection_ ? &*selection_ : nullptr);
+    CO_RETURN_IF_ERROR(co_await confirm_catalog_entry(job_, catalog_, link));
   }
   co_return co_await check_present_state();
 }

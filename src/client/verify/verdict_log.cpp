@@ -4,6 +4,7 @@
 
 #include "client/archive/same_content.hpp"
 #include "client/home/check_lease.hpp"
+#include "client/verify/listed_files.hpp"
 #include "common/core/async.hpp"
 #include "common/protocol/signing.hpp"
 
@@ -104,7 +105,8 @@ Task<Result<wire::Verdict>> find_verdict(Job& job, const CatalogIndex& index,
 }
 
 // Returns the path of the verdict, or nullopt if it would be about other content than was verified.
-Task<std::optional<std::string>> select_path(Job& job, const wire::CatalogEntry& upload,
+Task<std::optional<std::string>> select_path(Job& job, const CatalogIndex& index,
+                                             const wire::CatalogEntry& upload,
                                              const VerificationResult& verification) {
   const LinkPath& location = verification.location;
   const bool is_damaged = verification.result == "damaged";
@@ -117,7 +119,11 @@ Task<std::optional<std::string>> select_path(Job& job, const wire::CatalogEntry&
     if (!(co_await has_grown(job, {location.link, path}, upload)).value_or(!is_damaged))
       common_path = find_common_path(common_path.value_or(path), path);
   }
-  co_return common_path;
+  if (common_path || !is_damaged) co_return common_path;
+  // The damaged entry may have moved since that link.
+  const auto files = co_await find_listed_files(job.get_reader(), index, location, nullptr);
+  if (!files || files->location.link.to_text() != upload.link()) co_return std::nullopt;
+  co_return files->location.path;
 }
 
 Task<Result<>> write_verdict(Job& job, Catalog& catalog, const VerificationResult& verification) {
@@ -129,7 +135,7 @@ Task<Result<>> write_verdict(Job& job, Catalog& catalog, const VerificationResul
   wire::Verdict verdict;
   verdict.set_result(verification.result);
   if (!verification.is_complete && is_good(verdict)) co_return {};
-  const std::optional<std::string> path = co_await select_path(job, *upload, verification);
+  const std::optional<std::string> path = co_await select_path(job, index, *upload, verification);
   if (!path) co_return {};
   const bool is_damaged = verdict.result() == "damaged";
   verdict.set_path(path->substr(0, kMaxPathSize));

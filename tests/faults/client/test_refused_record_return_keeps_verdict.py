@@ -31,6 +31,7 @@ def test_refused_record_return_keeps_verdict(stack, directory):
     job_id = save_card("A001")
     save_card("A002")
     verified_unix_time_s = list_jobs(client)[job_id]["verified_unix_time_s"]
+    client.run_command("ls")  # It stores the record of the last verdict on the nodes.
     backup = network.create_backup()
     network.stop_nodes()
     count_query = "SELECT COUNT(*) FROM catalog_records"
