@@ -25,4 +25,13 @@ and independent testers (models) then found further wrong labels at once. Some c
 
 ## Results
 
+| What | Method | Result |
+|---|---|---|
+| Five proofs of each of 76,000 chunks (80 GB), without the card | simulated: `verify-card --nodes 1000` with its read interval set to 0, at 100 Mbit/s, a third of the nodes relayed, one seed. It omits the manifest, the parity and the home's database | 18.6 s, against a goal of about a minute |
+| Bytes received by a check of 4 MiB, with and without stored challenges | `JobCheckTest`, simulated | under 1 MiB; over 4 MiB |
+| A check of a card with lost chunks, with and without the card | real programs, 3 nodes on one busy machine, one run | 22 s, as `verify` takes; 10 s |
+
+The replaced fault tests found two faults of the first version. Damage that `verify` had found under a card's earlier link was missing from `ls` once the card had moved,
+and a check with the card confirmed the wrong catalog entry if its link had been listed again as another upload.
+
 The deleted files had 1,737 lines of product code, and the product is about 900 lines shorter in all.

@@ -67,8 +67,23 @@ def omit_later_keys(report, archived):
     return report
 
 
+def convert_to_dated_facts(archived):
+    """Returns the report in which each stored SAFE TO ERASE has become the fact of its date."""
+    if isinstance(archived, list):
+        return list(map(convert_to_dated_facts, archived))
+    if not isinstance(archived, dict):
+        return archived
+    report = {key: convert_to_dated_facts(value) for key, value in archived.items()}
+    if report.get("result") in ("safe_to_erase", "writer_reports_safe_to_erase"):
+        report["result"] = report["result"].replace("safe_to_erase", "verified")
+    if report.get("safe_to_erase"):
+        report |= {"safe_to_erase": False, "verified_unix_time_s": report["end_unix_time_s"]}
+    return report
+
+
 def check_report(report, archived):
-    assert omit_later_keys(report, archived) == archived
+    expected = convert_to_dated_facts(archived)
+    assert omit_later_keys(report, expected) == expected
 
 
 def try_with_key(network, name, *arguments):

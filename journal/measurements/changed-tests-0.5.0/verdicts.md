@@ -15,7 +15,7 @@ and that this home's scan, removal or failed verification ends it. Unless a row 
 | The page's question about the card in the reader fails or passes | `queue check`, or the page's new check, does | `test_card_check_covers_each_take`, `test_card_check_names_later_excluded_clip`, `test_checks_cover_each_byte_of_a_card`, `test_daemon_main_thread_accesses_no_drive` |
 | Only the damaged or removed cards lose their verdicts | Only their checks fail, in both forms. Offline, no check passes and the dated fact stays | `test_damage_stays_with_its_cards`, `test_job_keeps_project_after_first_version_is_listed`, `test_queue_list_follows_catalog_without_daemon`, `test_release_0_4_damage_of_earlier_link_reaches_its_card` |
 | The job of a clone is not safe | The same, also for `share_server`, which was a known bug. The check without the card fails too | `test_job_gives_no_verdict_for_clone` |
-| A frozen account keeps its verdict (a known bug) | It keeps its dated fact, and both checks pass after the freeze | `test_refused_record_return_keeps_verdict` |
+| A frozen account keeps its verdict (a known bug) | It keeps its dated fact, and both checks pass after the freeze. Its set-up now runs `ls`, which stores the last record on the nodes as the review did | `test_refused_record_return_keeps_verdict` |
 | The finding of a reader, and a repair by a shared link, reach the owner's `ls` (known bugs) | The owner's checks fail and then pass, and `ls` shows what they have found | `test_findings_stay_in_one_account` |
 | `ls` derives `damaged` for an upload that shares a lost chunk | `ls` shows the last result of each upload | `test_lost_manifest_blocks_no_listed_verdict` |
 | The repeated hook gets false, in the control after a review | The same, without that control | `test_repeated_hook_follows_found_damage` |
@@ -31,5 +31,8 @@ and that this home's scan, removal or failed verification ends it. Unless a row 
 | `JobRunTest.ComparisonsOfRemovedCardsShareOneTimeout` | None, because `queue list` no longer uses the network |
 | `JobRunTest.CardCheckGivesNoAnswerForAnUpdate` | `JobCheckTest.UpdateCoversOnlyItsOwnFiles`, since an update now gets an answer |
 | `test_archived_homes` compared each job's whole JSON, and its verdict after a review | It compares each stored field, requires `verified_unix_time_s`, and checks each job before and after the repair |
+| `test_format_versions_since_0_4` compared the archived reports | It expects `verified`, and `verified_unix_time_s`, where they have `safe_to_erase` |
+| Three tests waited for all copies with a `verify` that had to succeed each time | They wait for the same result, and accept the new status 75 meanwhile |
+| `test_verify_names_clip_whose_chunk_is_lost` expected `damaged` for the upload in `ls` | It expects that with the path of the damaged clip |
 | `test_page_verdicts` and `test_client_pages` | The same steps with the new labels and one click, and six new tests |
 | The checker's `P1.verified_holders` and its check of lookups took only a `verify` with the status 0 | They also take one that fails with `under_replicated`, which had the status 0 before. So they judge the same commands |

@@ -135,7 +135,8 @@ Task<Result<>> write_verdict(Job& job, Catalog& catalog, const VerificationResul
   wire::Verdict verdict;
   verdict.set_result(verification.result);
   if (!verification.is_complete && is_good(verdict)) co_return {};
-  const std::optional<std::string> path = co_await select_path(job, index, *upload, verification);
+  const std::optional<std::string> path =
+      co_await select_path(job, catalog.get_snapshot().get_index(), *upload, verification);
   if (!path) co_return {};
   const bool is_damaged = verdict.result() == "damaged";
   verdict.set_path(path->substr(0, kMaxPathSize));
