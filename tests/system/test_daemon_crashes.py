@@ -112,7 +112,7 @@ def inject_fault(generator, client, daemon, reader, drive):
 def is_verified(job):
     """With another card in the reader, the verdict covers the job's card, but not its path."""
     assert not (job["safe_to_erase"] and job["has_other_card"]), job
-    return job["safe_to_erase"] or job["has_other_card"]
+    return job["verified_unix_time_s"] is not None
 
 
 def check_claims(client, drive, job, expected_clips, output_directory):

@@ -34,5 +34,6 @@ and that this home's scan, removal or failed verification ends it. Unless a row 
 | `test_format_versions_since_0_4` compared the archived reports | It expects `verified`, and `verified_unix_time_s`, where they have `safe_to_erase` |
 | Three tests waited for all copies with a `verify` that had to succeed each time | They wait for the same result, and accept the new status 75 meanwhile |
 | `test_verify_names_clip_whose_chunk_is_lost` expected `damaged` for the upload in `ls` | It expects that with the path of the damaged clip |
+| `test_daemon_crashes` took a job as verified by `safe_to_erase` or `has_other_card` | It reads `verified_unix_time_s`, which covers both |
 | `test_page_verdicts` and `test_client_pages` | The same steps with the new labels and one click, and six new tests |
 | The checker's `P1.verified_holders` and its check of lookups took only a `verify` with the status 0 | They also take one that fails with `under_replicated`, which had the status 0 before. So they judge the same commands |
