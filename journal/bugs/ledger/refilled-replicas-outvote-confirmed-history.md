@@ -19,3 +19,5 @@ Comparing the admitted holders first would pass both tests, but only moves the l
 **Cost.** That case.
 
 **Tests.** `FiveReplicasTest.RefilledReplicasOutvoteNoConfirmedHistory`, `RefilledReplicas/ModelTest.*`.
+
+**Later.** With [one writer per term](../../decisions/ledger-one-writer.md), no replica gets a second history. That removed this rule and its cost, and `SecondHistoryTest.*` replaced the two unit tests.

@@ -7,6 +7,7 @@ The model sends that request once, after it has changed that copy's database dir
 
 **Cause.** Not traced. The refusal is the fence between two copies, and the failed step confirmed nothing.
 
-**Fix.** None was tried.
+**Fix.** None at the time. With [one writer per term](../../decisions/ledger-one-writer.md#when-to-take-over), a process preempts a running writer only in its first 5 s, and the seed passes.
+That late preemption fits the symptom, but the old trace was not followed to it.
 
-**Test.** `test_accounts_model_finds_one_writer` is expected to fail.
+**Tests.** `LatePreemption/ModelTest.*`, `OwnDatabaseTest.ProcessThatStartsWhileCutOffPreemptsNoWriterLater`.
