@@ -54,7 +54,6 @@ class VerdictModelTest : public OffloadTest, public testing::WithParamInterface<
     EXPECT_GT(failed_count, 0);
   }
 
- private:
   size_t choose_index(size_t count) { return random() % count; }
   auto choose_item(const auto& items) {
     return *std::next(std::begin(items), static_cast<ptrdiff_t>(choose_index(std::size(items))));
