@@ -1,6 +1,7 @@
 # Entry points. Each one installs the Debian packages that it needs.
 PYTHON := PYTHONPATH=tests:tools /usr/bin/python3
 JOBS ?= $(shell nproc)
+HALF_JOBS = $(shell echo $$((($(JOBS) + 1) / 2)))
 
 .PHONY: programs release sanitize test test-unit test-system test-sanitize lint lint-tools format clean
 .NOTPARALLEL:
@@ -20,17 +21,15 @@ sanitize: packages-test
 packages-%:
 	@tools/install_packages.sh $*
 
-# The system tests mostly wait, so the sanitizer build uses the idle cores meanwhile.
-test: test-unit
-	chrt --idle 0 $(MAKE) sanitize >build/sanitize.log 2>&1 & \
-	  $(MAKE) test-system; status=$$?; wait; exit $$status
-	$(MAKE) test-faults-quick test-sanitize
+# The tests of real processes mostly wait, and the others compute, so they run at the same time.
+test: release packages-test build/s3-clients/bin/aws
+	tools/make_concurrently.sh 'test-unit test-sanitize JOBS=$(HALF_JOBS)' test-system test-faults-quick
 
 test-unit: release packages-test
 	ctest --preset release --parallel $(JOBS)
 
 test-system: release packages-test build/s3-clients/bin/aws
-	$(PYTHON) -m pytest -q --numprocesses $$((($(JOBS) + 3) / 4)) --dist loadfile \
+	$(PYTHON) -m pytest -q --numprocesses $$((($(JOBS) + 2) / 3)) --dist loadfile \
 	  --ignore tests/faults -m 'not slow'
 
 test-sanitize: sanitize

@@ -1,8 +1,7 @@
 .PHONY: test-faults test-faults-quick test-open-scenarios
 
 # The fault tests mostly wait.
-FAULT_TESTS = $(PYTHON) -m pytest -q -rfEX tests/faults --numprocesses $$((($(JOBS) + 1) / 2)) \
-  --dist loadfile
+FAULT_TESTS = $(PYTHON) -m pytest -q -rfEX tests/faults --numprocesses $$((($(JOBS) * 3 + 3) / 4))
 
 test-faults-quick: release packages-test
 	$(FAULT_TESTS) -m 'not slow'
