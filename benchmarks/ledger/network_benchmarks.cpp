@@ -68,6 +68,7 @@ class ModelledNode {
     server_.add_method(this, &ModelledNode::get_usage);
     server_.add_method(this, &ModelledNode::get_repair_status);
     server_.add_method(this, &ModelledNode::find_stored_chunks);
+    server_.add_method(this, &ModelledNode::exchange_network_file);
     transport_->set_handler(&server_);
   }
 
@@ -117,6 +118,12 @@ class ModelledNode {
     wire::FindStoredChunksResponse response;
     response.mutable_is_stored()->Resize(request.addresses_size(), true);
     co_return response;
+  }
+
+  // A restarted ledger takes no payment before this exchange or its first census.
+  Task<Result<wire::ExchangeNetworkFileResponse>> exchange_network_file(
+      const wire::ExchangeNetworkFileRequest& /*request*/, IncomingRequest& /*incoming*/) {
+    co_return wire::ExchangeNetworkFileResponse();
   }
 
   const NetworkConfig& network_;
