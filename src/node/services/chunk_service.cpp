@@ -5,11 +5,18 @@
 #include "node/replication/chunk_access.hpp"
 
 namespace larkspur::node {
+namespace {
+
+// With four reads, each reader still gets the transport's minimum rate from an uplink of 5 Mbit/s.
+constexpr size_t kMaxReaderCount = 64;
+
+}  // namespace
 
 struct ChunkService::SharedRead {
   Condition finished;
   std::optional<Result<StoredChunk>> chunk{};
   Task<> task{};
+  size_t reader_count = 0;  // Includes those that have finished.
 };
 
 ChunkService::ChunkService(ServiceContext context, Attester& attester, RpcServer& server)
@@ -25,21 +32,34 @@ Task<Result<wire::EchoResponse>> ChunkService::answer_echo(const wire::EchoReque
   co_return wire::EchoResponse();
 }
 
-Task<Result<Payload>> ChunkService::read_shared_chunk(ChunkAddress address,
-                                                      const IncomingRequest& incoming) {
+std::shared_ptr<ChunkService::SharedRead> ChunkService::find_shared_read(
+    const ChunkAddress& address, const PublicKey& reader) const {
+  std::shared_ptr<SharedRead> joinable;
+  for (auto entry = shared_reads_.lower_bound({address, PublicKey()});
+       entry != shared_reads_.end() && entry->first.first == address; ++entry) {
+    std::shared_ptr<SharedRead> read = entry->second.lock();
+    if (read && entry->first.second == reader) return read;
+    if (read && read->reader_count < kMaxReaderCount) joinable = std::move(read);
+  }
+  return joinable;
+}
+
+Task<Result<StoredChunk>> ChunkService::read_shared_chunk(ChunkAddress address,
+                                                          const IncomingRequest& incoming) {
   std::erase_if(shared_reads_, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<SharedRead>& entry = shared_reads_[{address, incoming.peer_key}];
-  std::shared_ptr<SharedRead> read = entry.lock();
+  std::shared_ptr<SharedRead> read = find_shared_read(address, incoming.peer_key);
   if (!read) {
-    entry = read = std::make_shared<SharedRead>(Condition(context_.loop));
+    read = std::make_shared<SharedRead>(Condition(context_.loop));
     read->task =
         store_result(context_.replicator.read_chunk(address, incoming.peer_key, incoming.priority),
                      read->chunk, read->finished);
     read->task.start();
   }
+  if (shared_reads_.try_emplace({address, incoming.peer_key}, read).second) ++read->reader_count;
   while (!read->chunk) co_await read->finished.wait();
-  CO_ASSIGN_OR_RETURN(const StoredChunk chunk, *read->chunk);
-  co_return chunk.payload.attach_resource(read);
+  CO_ASSIGN_OR_RETURN(StoredChunk chunk, *read->chunk);
+  chunk.payload = chunk.payload.attach_resource(read);
+  co_return chunk;
 }
 
 Task<Result<Payload>> ChunkService::read_range(ChunkAddress address,
@@ -49,12 +69,12 @@ Task<Result<Payload>> ChunkService::read_range(ChunkAddress address,
   const size_t offset = request.offset();
   const size_t length = request.length();
   const bool may_copy = request.is_busy_retry() && length <= block_transfer::kBlockSize;
-  const auto shared = shared_reads_.find({address, incoming.peer_key});
-  const bool is_shared = shared != shared_reads_.end() && !shared->second.expired();
-  if (!may_copy || is_shared || !replicator.has_waiting_reader()) {
-    const Result<Payload> payload = co_await read_shared_chunk(address, incoming);
-    if (payload) co_return block_transfer::slice_payload(*payload, offset, length);
-    if (!may_copy || payload.error().code != ErrorCode::kBusy) co_return payload;
+  if (!may_copy || find_shared_read(address, incoming.peer_key) ||
+      !replicator.has_waiting_reader()) {
+    const Result<StoredChunk> chunk = co_await read_shared_chunk(address, incoming);
+    if (chunk) co_return block_transfer::slice_payload(chunk->payload, offset, length);
+    if (!may_copy || chunk.error().code != ErrorCode::kBusy)
+      co_return std::unexpected(chunk.error());
   }
   // A reader keeps waiting for a busy group, so a node must not be busy for a chunk that it lacks.
   if (co_await replication::contains_chunk(replicator.get_store(), address) == false)
@@ -79,9 +99,14 @@ Task<Result<Reply<wire::FetchChunkResponse>>> ChunkService::fetch_chunk(
   if (incoming.priority > Priority::kClient && !request.is_busy_retry()) {
     CO_RETURN_IF_ERROR(context_.replicator.check_spare_link());
   }
-  CO_ASSIGN_OR_RETURN(StoredChunk chunk,
-                      co_await context_.replicator.read_chunk(
-                          address, incoming.peer_key, incoming.priority, request.repair_rank()));
+  // The ledger's reads and those of repair have pools of their own.
+  const bool is_client =
+      incoming.priority == Priority::kClient && incoming.peer_key != context_.network.ledger_key;
+  Task<Result<StoredChunk>> read =
+      is_client ? read_shared_chunk(address, incoming)
+                : context_.replicator.read_chunk(address, incoming.peer_key, incoming.priority,
+                                                 request.repair_rank());
+  CO_ASSIGN_OR_RETURN(StoredChunk chunk, co_await read);
   Reply<wire::FetchChunkResponse> reply{.payload = std::move(chunk.payload)};
   CO_ASSIGN_OR_RETURN(*reply.body.mutable_proof(), parse_message<wire::Signed>(chunk.proof));
   ++context_.statistics.served_chunk_count;

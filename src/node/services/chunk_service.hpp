@@ -15,8 +15,13 @@ class ChunkService {
 
   Task<Result<Reply<wire::FetchChunkResponse>>> fetch_chunk(const wire::FetchChunkRequest& request,
                                                             IncomingRequest& incoming);
-  // The concurrent ranges of one chunk and reader share one disk read and one share of the pool.
-  Task<Result<Payload>> read_shared_chunk(ChunkAddress address, const IncomingRequest& incoming);
+  // The concurrent requests for one chunk share one disk read and one share of the pool. So the
+  // viewers of a popular clip do not queue for memory while the uplink has room.
+  Task<Result<StoredChunk>> read_shared_chunk(ChunkAddress address,
+                                              const IncomingRequest& incoming);
+  // Returns null unless a read is running that `reader` has joined, or may join.
+  std::shared_ptr<SharedRead> find_shared_read(const ChunkAddress& address,
+                                               const PublicKey& reader) const;
   // Slow readers can hold all shares for whole chunks for minutes. A block is then copied out of
   // the chunk, which costs a disk read per block, but holds only that block's memory.
   Task<Result<Payload>> read_range(ChunkAddress address, const wire::FetchChunkRequest& request,
