@@ -145,6 +145,22 @@ def test_pins_of_several_versions_play_offline_after_a_move(tmp_path):
             assert site.send_request(f"/day1/{name}/clip.mov")[2] == content
 
 
+def test_get_fetches_no_pinned_chunk_and_adds_none_to_the_cache(client, tmp_path):
+    source = write_random_file(tmp_path / "pinned.mov", 8 * MIB)
+    link = client.run_command("put", source)["link"]
+    cache = tmp_path / "cache"
+    client.run_command("pin", link, "--cache-dir", cache)
+    result = client.run_command("get", link, tmp_path / "restored.mov")
+    assert (tmp_path / "restored.mov").read_bytes() == source.read_bytes()
+    assert result["received_bytes"] < MIB
+
+    other = write_random_file(tmp_path / "other.mov", 4 * MIB)
+    cached_paths = list_files(cache)
+    result = client.run_command("get", client.run_command("put", other)["link"], tmp_path / "copy")
+    assert result["received_bytes"] > 4 * MIB
+    assert list_files(cache) == cached_paths
+
+
 @needs_fuse
 def test_project_follows_an_addition_and_its_link_does_not(client, tmp_path):
     add_card(client, tmp_path / "A", 1000)

@@ -61,16 +61,17 @@ Task<bool> try_mhl_generation(Job& job, const std::string& output_path,
 }
 
 // A file that its own stripe could not complete may share the lost chunk with a later file.
-Task<Result<RestoreResult>> restore_with_all_stripes(Job& job, const Entry& root, uint64_t size,
+Task<Result<RestoreResult>> restore_with_all_stripes(Job& job, ArchiveReader& reader,
+                                                     const Entry& root, uint64_t size,
                                                      const std::string& output_path,
                                                      const RestoreOptions& options) {
-  const ChunkLoader& loader = job.get_reader().get_chunk_loader();
+  const ChunkLoader& loader = reader.get_chunk_loader();
   std::optional<uint64_t> existing_file_count;
   while (true) {
     const size_t recovered_count = loader.count_recovered_chunks();
     job.get_progress().start_phase("fetching", size);
     CO_ASSIGN_OR_RETURN(RestoreResult restored,
-                        co_await restore_tree(job.get_reader(), root, output_path, options));
+                        co_await restore_tree(reader, root, output_path, options));
     if (!existing_file_count) existing_file_count = restored.existing_file_count;
     restored.existing_file_count = *existing_file_count;
     if (restored.failures.count == 0 || loader.count_recovered_chunks() <= recovered_count)
@@ -93,7 +94,9 @@ Result<> check_output_drive(const std::filesystem::path& home_path,
 
 Task<Result<Download>> Account::download_tree(Job& job, std::string upload,
                                               DownloadOptions options) {
-  CO_ASSIGN_OR_RETURN(Entry root, co_await open_location(job, upload));
+  ArchiveReader& reader = options.reader != nullptr ? *options.reader : job.get_reader();
+  CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_location(job, upload));
+  CO_ASSIGN_OR_RETURN(Entry root, co_await reader.open_entry(std::move(location)));
   CO_RETURN_IF_ERROR(co_await run_offloaded(
       job.get_loop(), WorkKind::kBlockingIo,
       std::bind_front(check_output_drive, options_.home, options.output_path)));
@@ -115,17 +118,18 @@ Task<Result<Download>> Account::download_tree(Job& job, std::string upload,
       .argument = upload,
       .selection = {options.included.begin(), options.included.end()},
       .on_progress = progress.get_callback(),
-      .on_commit = options.on_commit};
-  CO_ASSIGN_OR_RETURN(Totals totals,
-                      co_await sum_included(job.get_reader(), root, restore_options.included));
+      .on_commit = options.on_commit,
+      .on_piece_written = [&job](Duration duration) {
+        job.get_client().get_stages(Direction::kDownload).add_duration(Stage::kOutput, duration);
+      }};
+  CO_ASSIGN_OR_RETURN(Totals totals, co_await sum_included(reader, root, restore_options.included));
   if (options.writes_mhl && !options.included.empty()) {
     // The cards' histories and lists are fetched too. Without them, a damaged clip would count as
     // an original.
     options.included.push_back(fmt::format("{}/", mhl::kHistoryDirectoryName));
     options.included.emplace_back("*.[mM][hH][lL]");
     restore_options.included = PathPatterns(options.included);
-    CO_ASSIGN_OR_RETURN(totals,
-                        co_await sum_included(job.get_reader(), root, restore_options.included));
+    CO_ASSIGN_OR_RETURN(totals, co_await sum_included(reader, root, restore_options.included));
   }
   std::optional<uint64_t> fetched_size;
   Download download;
@@ -135,8 +139,8 @@ Task<Result<Download>> Account::download_tree(Job& job, std::string upload,
   };
   if (options.writes_mhl) restore_options.on_files_restored = write_mhl;
   CO_ASSIGN_OR_RETURN(download.restored,
-                      co_await restore_with_all_stripes(job, root, totals.size, options.output_path,
-                                                        restore_options));
+                      co_await restore_with_all_stripes(job, reader, root, totals.size,
+                                                        options.output_path, restore_options));
   download.size = fetched_size.value_or(progress.get_completed());
   const auto& device = download.restored.unchecked_device;
   if (download.check_result && device && !options.trusts_cache) {

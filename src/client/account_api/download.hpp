@@ -15,6 +15,7 @@ struct DownloadOptions {
   bool trusts_cache = false;
   // Precedes the last step, after which a cancelled download could not be resumed.
   std::function<void()> on_commit = [] {};
+  ArchiveReader* reader = nullptr;  // Replaces the job's reader, such as by one with a cache.
 };
 
 // The check of the output against its MHL lists, and the generation that records it.

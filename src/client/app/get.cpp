@@ -1,5 +1,6 @@
 #include "client/app/get.hpp"
 
+#include "client/app/cached_reader.hpp"
 #include "client/app/check_report.hpp"
 #include "client/app/path_output.hpp"
 #include "client/app/transfer_output.hpp"
@@ -42,6 +43,9 @@ Result<> report_restore(CommandContext& context, const RestoreResult& restored,
 
 Task<Result<>> run_get(CommandContext& context, std::string link, DownloadOptions options) {
   options.on_commit = [&] { context.defer_stop_signal(); };
+  CachedReader cached(context.job);
+  co_await cached.open_cache(context);
+  options.reader = &cached.get_reader();
   CO_ASSIGN_OR_RETURN(const Download download,
                       co_await context.account.download_tree(context.job, link, options));
   CO_RETURN_IF_ERROR(

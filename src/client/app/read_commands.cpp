@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "client/app/cached_reader.hpp"
 #include "client/app/path_output.hpp"
 #include "client/archive/range_reader.hpp"
 #include "common/core/units.hpp"
@@ -12,7 +13,6 @@ namespace larkspur::client_app {
 namespace {
 
 // In chunks. It keeps the link in use while the next chunk to be written is seconds late.
-constexpr size_t kMaxReadAhead = 224;
 
 void add_tree_item(Report& report, const std::string& path, const Entry& entry) {
   constexpr std::array kTypeNames = {"file", "directory", "symlink"};
@@ -38,7 +38,12 @@ void add_tree_item(Report& report, const std::string& path, const Entry& entry) 
 
 Task<Result<>> run_cat(CommandContext& context, std::string link, uint64_t offset,
                        std::optional<uint64_t> length) {
-  CO_ASSIGN_OR_RETURN(const Entry file, co_await context.account.open_location(context.job, link));
+  CachedReader cached(context.job);
+  co_await cached.open_cache(context);
+  CO_ASSIGN_OR_RETURN(LinkPath location,
+                      co_await context.account.resolve_location(context.job, link));
+  CO_ASSIGN_OR_RETURN(const Entry file,
+                      co_await cached.get_reader().open_entry(std::move(location)));
   if (file.metadata.type != EntryType::kFile) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "'{}' is not a regular file; see `larkspur ls`", file.metadata.name);
@@ -51,9 +56,10 @@ Task<Result<>> run_cat(CommandContext& context, std::string link, uint64_t offse
   const uint64_t count = std::min(length.value_or(size), size - offset);
   context.report.get_output().json = nullptr;
   context.job.get_progress().start_phase("fetching", count);
-  RangeReader range(context.job.get_reader(), file, offset, count);
+  RangeReader range(cached.get_reader(), file, offset, count);
   while (true) {
-    CO_ASSIGN_OR_RETURN(const Payload bytes, co_await range.read_next(kMaxReadAhead));
+    const size_t read_ahead_count = context.job.get_read_ahead_bytes() / kPieceSize;
+    CO_ASSIGN_OR_RETURN(const Payload bytes, co_await range.read_next(read_ahead_count));
     if (bytes.get_size() == 0) co_return {};
     CO_RETURN_IF_ERROR(
         co_await run_offloaded(context.job.get_loop(), WorkKind::kBlockingIo,

@@ -305,10 +305,16 @@ class Restorer {
   Task<Result<>> write_piece(OpenFile& file, const Leaf& leaf) {
     CO_ASSIGN_OR_RETURN(auto piece, co_await fetch_missing_piece(file, leaf));
     if (piece.bytes.get_size() == 0) co_return {};
+    const TimePoint fetch_time = loop_.get_time();
     const size_t piece_index = file.taken_piece_count + file.queued_pieces.size();
     file.queued_pieces.push_back(std::move(piece));
     const Semaphore::Permit permit = co_await file.writer.acquire();
-    if (piece_index < file.taken_piece_count || !file.write_outcome) co_return file.write_outcome;
+    if (piece_index >= file.taken_piece_count && file.write_outcome) co_await write_batch(file);
+    options_.on_piece_written(loop_.get_time() - fetch_time);
+    co_return file.write_outcome;
+  }
+
+  Task<> write_batch(OpenFile& file) {
     if (!file.descriptor) file.descriptor = co_await descriptors_.acquire();
     std::vector<OutputTree::Piece> batch;
     for (; batch.size() < kWriteBatchSize && !file.queued_pieces.empty();
@@ -316,7 +322,6 @@ class Restorer {
       batch.push_back(std::move(file.queued_pieces.front()));
     file.taken_piece_count += batch.size();
     file.write_outcome = co_await call_output(write_pieces, file.target, std::move(batch));
-    co_return file.write_outcome;
   }
 
   Task<Result<RestoreResult>> publish_until_finished() {

@@ -29,6 +29,8 @@ struct RestoreOptions {
   std::function<Task<bool>()> on_files_restored{};
   // Precedes the last, short step. A restore that is cancelled in it cannot be resumed.
   std::function<void()> on_commit = [] {};
+  // Gets the time that a piece has waited for its write.
+  std::function<void(Duration)> on_piece_written = [](Duration /*duration*/) {};
 };
 
 // An entry whose name the destination does not allow.

@@ -52,7 +52,7 @@ Task<Result<Payload>> CachingSource::read_or_fetch_chunk(ChunkAddress address,
 
 Task<Result<Payload>> CachingSource::try_read_or_fetch(ChunkAddress address,
                                                        std::function<void()> on_overdue) {
-  if (!disk_) co_return co_await fetch_and_write_chunk(address, std::move(on_overdue));
+  if (read_disks_.empty()) co_return co_await fetch_and_write_chunk(address, std::move(on_overdue));
   Condition changed(loop_);
   std::optional<std::optional<Payload>> cached;
   Task<> read = store_result(read_chunk(address), cached, changed);
@@ -105,7 +105,7 @@ Task<> CachingSource::write_chunk(ChunkAddress address, Payload chunk) {
 Task<Result<>> CachingSource::wait_for_stall(CallQueue& queue) {
   co_await queue.wait_for_stall();
   co_return make_error(ErrorCode::kTimeout, "'{}' does not answer",
-                       disk_->get_settings().directory.string());
+                       read_disks_.front()->get_settings().directory.string());
 }
 
 }  // namespace larkspur::cache

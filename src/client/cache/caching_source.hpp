@@ -15,6 +15,9 @@ class CachingSource final : public ChunkSource {
 
   // Writes to `disk` from now on. The earlier cache is still read, since it may have pins.
   void replace_disk(std::shared_ptr<DiskCache> disk);
+  void add_read_only_disk(std::shared_ptr<DiskCache> disk) {
+    read_disks_.push_back(std::move(disk));
+  }
 
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override;
   Task<Result<Payload>> fetch_redundant_chunk(ChunkAddress address,
