@@ -22,6 +22,7 @@ RangeReader::RangeReader(ArchiveReader& reader, Entry file, uint64_t offset, uin
       pieces_(reader) {}
 
 Task<Result<Payload>> RangeReader::read_next(size_t max_read_ahead) {
+  pieces_.set_window(max_read_ahead);
   if (const Result<> result = co_await fill_read_ahead(); !result) {
     leaves_.reset();
     if (pieces_.is_empty()) co_return std::unexpected(result.error());
@@ -30,7 +31,6 @@ Task<Result<Payload>> RangeReader::read_next(size_t max_read_ahead) {
   CO_ASSIGN_OR_RETURN(const Payload piece,
                       name_file_in_error(co_await pieces_.read_first(), file_.metadata.name));
   pieces_.pop_first();
-  pieces_.set_window(std::min(2 * pieces_.get_window(), max_read_ahead));
   Payload bytes = piece.get_slice(offset_ - first_piece_offset_, end_offset_ - offset_);
   first_piece_offset_ += piece.get_size();
   offset_ += bytes.get_size();

@@ -7,8 +7,8 @@ namespace larkspur {
 // Makes the error of `bytes`, if any, name the file that was being read.
 Result<Payload> name_file_in_error(Result<Payload> bytes, std::string_view path);
 
-// Reads a byte range of a file in order. The read-ahead starts small, so that a seek wastes little,
-// and doubles with each piece that is consumed.
+// Reads a byte range of a file in order. The caller has asked for all of it, so the read-ahead
+// is at its full size from the start.
 class RangeReader {
  public:
   // The range must lie within `file`.

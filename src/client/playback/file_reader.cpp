@@ -8,11 +8,12 @@
 namespace larkspur::playback {
 namespace {
 
-// It keeps the link in use while the next piece is seconds late. The active streams share it.
-constexpr uint64_t kTotalWindow = 224 * kMiB;
+// The active streams share this or, on a fast link, the source's larger read-ahead.
+constexpr uint64_t kMinTotalWindow = 224 * kMiB;
 // An active stream is waiting for a piece, or has read within this time.
 constexpr Duration kMaxActiveAge = 5s;
-constexpr uint64_t kMaxHeldBytes = 2 * kTotalWindow;
+// What all streams may hold beyond that, behind their positions or while they are inactive.
+constexpr uint64_t kMaxRetainedBytes = 224 * kMiB;
 constexpr size_t kMaxReaderCount = 32;
 // A reader of a sequence opens the next file sooner than this.
 constexpr Duration kCloseDelay = 1s;
@@ -48,7 +49,7 @@ void FileReader::close_handle(uint64_t handle) {
 Task<Result<Payload>> FileReader::read_some(InodePtr file, uint64_t handle, uint64_t offset,
                                             uint64_t max_size) {
   CO_ASSIGN_OR_RETURN(const PiecePtr piece, co_await request_piece(file, handle, offset));
-  if (handle != kProbeHandle) record_read(piece, handle, offset);
+  if (handle != kProbeHandle) record_read(piece, handle, offset, max_size);
   const FetchRank rank = reader_.get_source().add_fetch_rank(piece->address, 0);
   ++piece->waiter_count;
   const ScopeExit end_wait([&] { --piece->waiter_count; });
@@ -71,7 +72,8 @@ Task<Result<PiecePtr>> FileReader::request_piece(InodePtr file, uint64_t handle,
   co_return cache_.request_piece(file, *leaf);
 }
 
-void FileReader::record_read(const PiecePtr& piece, uint64_t handle, uint64_t offset) {
+void FileReader::record_read(const PiecePtr& piece, uint64_t handle, uint64_t offset,
+                             uint64_t max_size) {
   // Of overlapping streams, the one that has read most has the largest window.
   const auto get_rank = [&](const Reader& reader) {
     return reader.stream.is_continued_at(*piece->file, piece->offset)
@@ -88,7 +90,7 @@ void FileReader::record_read(const PiecePtr& piece, uint64_t handle, uint64_t of
   current.close_timer.cancel();
   current.handle = handle;
   current.read_time = reader_.get_loop().get_time();
-  current.stream.record_read(piece, compute_window(current));
+  current.stream.record_read(piece, max_size, compute_window(current));
   limit_read_ahead();
   evict_readers();
 }
@@ -120,7 +122,9 @@ uint64_t FileReader::get_committed_bytes() const {
   return total_bytes;
 }
 
-uint64_t FileReader::get_total_window() const { return kTotalWindow - reserved_bytes_; }
+uint64_t FileReader::get_total_window() const {
+  return std::max(kMinTotalWindow, reader_.get_source().get_read_ahead_bytes()) - reserved_bytes_;
+}
 
 bool FileReader::is_active(const Reader& reader) const {
   return reader_.get_loop().get_time() - reader.read_time <= kMaxActiveAge ||
@@ -142,11 +146,12 @@ void FileReader::limit_read_ahead() {
 }
 
 void FileReader::evict_readers() {
+  const uint64_t max_held_bytes = get_total_window() + reserved_bytes_ + kMaxRetainedBytes;
   uint64_t held_bytes = 0;
   size_t reader_count = 0;
   readers_.remove_if([&](const Reader& reader) {
     held_bytes += reader.stream.get_held_bytes();
-    return ++reader_count > kMaxReaderCount || held_bytes > kMaxHeldBytes;
+    return ++reader_count > kMaxReaderCount || held_bytes > max_held_bytes;
   });
 }
 

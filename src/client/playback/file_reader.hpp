@@ -26,7 +26,8 @@ class FileReader {
   // Returns the read-ahead of all streams.
   uint64_t get_committed_bytes() const;
 
-  // Returns from 1 to `max_size` bytes at `offset`, which must lie within the file.
+  // Returns from 1 to `max_size` bytes at `offset`, which must lie within the file. A large
+  // `max_size` announces the reads that follow.
   Task<Result<Payload>> read_some(InodePtr file, uint64_t handle, uint64_t offset,
                                   uint64_t max_size);
 
@@ -45,7 +46,7 @@ class FileReader {
   };
 
   Task<Result<PiecePtr>> request_piece(InodePtr file, uint64_t handle, uint64_t offset);
-  void record_read(const PiecePtr& piece, uint64_t handle, uint64_t offset);
+  void record_read(const PiecePtr& piece, uint64_t handle, uint64_t offset, uint64_t max_size);
   // Returns whether a stream has started at `offset`, and has read after `time`.
   bool has_parallel_stream(TimePoint time, const Inode& file, uint64_t offset) const;
   uint64_t compute_window(const Reader& current) const;

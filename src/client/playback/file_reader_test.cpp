@@ -120,6 +120,18 @@ TEST_F(FileReaderTest, AProbeFetchesLittleAndASeekDoesNotWaitForTheReadAhead) {
   EXPECT_LT(read_file(0, 60 * kMiB - 5, 1), 1500ms);
 }
 
+TEST_F(FileReaderTest, AScanOfHeadersAndIndexesFetchesAThirdOfEachClipAtMost) {
+  constexpr uint64_t kClipSize = 48 * kMiB;
+  save_files(3, kClipSize);
+  for (size_t index = 0; index < files.size(); ++index) {
+    read_file(index, 0, 2 * kMiB + 1);
+    loop.run_for(10s);
+    read_file(index, kClipSize - 100);
+    loop.run_for(10s);
+  }
+  EXPECT_LE(slow_link.byte_count, files.size() * kClipSize / 3);
+}
+
 TEST_F(FileReaderTest, AFetchRankIsTheDistanceFromThePrecedingRead) {
   save_files(2, 4 * kMiB);
   read_file(0, 0, kMiB + 1);

@@ -7,8 +7,12 @@ namespace larkspur::playback {
 namespace {
 
 constexpr uint64_t kInitialWindow = 2 * kMiB;
+// An editing program reads up to this much beyond a clip's first piece to probe it.
+constexpr uint64_t kMaxProbeSize = 3 * kMiB;
+// It suffices for a player's first seconds.
+constexpr uint64_t kProbeWindow = 10 * kMiB;
 // A fetch takes seconds on a long path, so the window must fill the link after two of them.
-constexpr uint64_t kWindowGrowthFactor = 8;
+constexpr uint64_t kWindowGrowthFactor = 16;
 // The kernel and a demuxer reorder their reads by less than this.
 constexpr uint64_t kMaxReorderDistance = 6 * kMiB;
 // Bounds the number of small files in a window.
@@ -19,7 +23,8 @@ constexpr uint64_t kTailSize = kMiB;
 constexpr size_t kMaxTailPieceCount = 6;
 
 uint64_t compute_full_window(uint64_t read_bytes) {
-  return kInitialWindow + kWindowGrowthFactor * read_bytes;
+  return std::min(kInitialWindow + kWindowGrowthFactor * read_bytes, kProbeWindow) +
+         kWindowGrowthFactor * (read_bytes - std::min(read_bytes, kMaxProbeSize));
 }
 
 uint64_t get_weight(const Piece& piece) { return std::max(piece.size, kMinWeight); }
@@ -55,7 +60,7 @@ std::optional<size_t> ReadStream::find_index(const Inode& file, uint64_t offset)
   return is_far_ahead && item->piece->offset != 0 ? std::nullopt : std::optional(index);
 }
 
-void ReadStream::record_read(const PiecePtr& piece, uint64_t max_window) {
+void ReadStream::record_read(const PiecePtr& piece, uint64_t requested_bytes, uint64_t max_window) {
   const size_t index = *find_index(*piece->file, piece->offset);
   if (index == items_.size()) {
     prefetcher_.cancel_all();
@@ -66,7 +71,9 @@ void ReadStream::record_read(const PiecePtr& piece, uint64_t max_window) {
   items_[index].piece = piece;
   if (!items_[index].is_read) mark_item_read(index);
   position_ = std::max(position_, index);
-  window_ = std::min(compute_full_window(read_bytes_), max_window);
+  window_ =
+      std::min(std::max(compute_full_window(read_bytes_), std::min(requested_bytes, kProbeWindow)),
+               max_window);
   // A piece that was skipped stays longer, because another thread of the reader may still need it.
   while (get_distance(0, position_) >
          (items_.front().is_read ? kMaxReorderDistance : window_ / 2)) {

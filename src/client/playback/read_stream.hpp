@@ -22,7 +22,8 @@ class ReadStream {
     return find_index(file, offset).has_value();
   }
   // Moves the window, of at most `max_window` bytes, after a read that continues the stream.
-  void record_read(const PiecePtr& piece, uint64_t max_window);
+  // Its caller has asked for `requested_bytes`.
+  void record_read(const PiecePtr& piece, uint64_t requested_bytes, uint64_t max_window);
   // Cancels the fetches after the position, until the next record_read.
   void cancel_prefetch();
   // Discards the pieces beyond `max_window` bytes, until the next record_read.
