@@ -51,7 +51,7 @@ std::vector<Scenario> list_scenarios() {
                      list_year_one_scenarios(), list_section_scenarios(), list_night_scenarios(),
                      list_cpu_scenarios(), list_slow_node_scenarios(), list_overload_scenarios(),
                      list_link_scenarios(), list_upload_scenarios(), list_card_scenarios(),
-                     list_saturation_scenarios()});
+                     list_saturation_scenarios(), list_read_scenarios()});
 }
 
 Scenario select_campaign_scenario(uint64_t seed) {

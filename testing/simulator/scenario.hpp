@@ -35,6 +35,7 @@ std::span<const Scenario> list_saturation_scenarios();
 std::span<const Scenario> list_link_scenarios();
 std::span<const Scenario> list_upload_scenarios();
 std::span<const Scenario> list_card_scenarios();
+std::span<const Scenario> list_read_scenarios();
 
 std::vector<Scenario> list_scenarios();
 // Returns a random-fault scenario for an even seed, and the other short ones in turn for odd seeds.

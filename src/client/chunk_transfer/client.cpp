@@ -52,7 +52,7 @@ struct Client::Components {
   chunk_transfer::Quoter quoter{context, locator, caller, beacons, scheduler.get_table()};
   chunk_transfer::ChunkSender sender{context, caller, scheduler, upload_window};
   chunk_transfer::Uploader uploader{context, beacons, quoter, sender};
-  chunk_transfer::ChunkReader reader{context, locator, download_window};
+  chunk_transfer::ChunkReader reader{context, locator, download_window, queue_probe};
   chunk_transfer::Prober prober{context, locator, reader, beacons};
 };
 

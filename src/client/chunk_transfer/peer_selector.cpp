@@ -57,13 +57,14 @@ Duration PeerSelector::Lease::get_elapsed_time() const {
   return selector_.loop_.get_time() - start_time_;
 }
 
-void PeerSelector::Lease::record_success() {
+void PeerSelector::Lease::record_success(double share) {
+  const Duration duration = std::chrono::round<Duration>(get_elapsed_time() / share);
   has_outcome_ = true;
   peer_->health.record_success();
   peer_->request_limit =
       std::min(peer_->request_limit + 1 / peer_->request_limit, selector_.max_request_limit_);
-  selector_.add_sample(*peer_, get_elapsed_time());
-  selector_.durations_.add_sample(get_elapsed_time(), selector_.loop_.get_time());
+  selector_.add_sample(*peer_, duration);
+  if (share == 1) selector_.durations_.add_sample(duration, selector_.loop_.get_time());
 }
 
 void PeerSelector::Lease::record_error(const Error& error) {

@@ -26,7 +26,8 @@ class PeerSelector {
     const RecordPtr& get_record() const { return record_; }
     Duration get_elapsed_time() const;
     void restart_timer() { start_time_ = selector_.loop_.get_time(); }
-    void record_success();
+    // `share` is the part of a request that the node has served in the elapsed time.
+    void record_success(double share = 1);
     void record_error(const Error& error);
 
    private:

@@ -74,6 +74,67 @@ TEST_F(ReadTest, AChunkOfRankZeroPassesTheReadAhead) {
   EXPECT_LT(client.get_statistics().fetched_chunk_count, 50);
 }
 
+TEST_F(ReadTest, TheNextChunkOfAnOrderedReaderComesFromManySlowHolders) {
+  constexpr double kUplinkRate = 64 * kKiB;
+  cluster.add_nodes(45);
+  const auto addresses = list_addresses(upload(*process, {"other", 30}));
+  world.run_for(1min);
+  for (NodeHost& node : cluster.nodes) node.host.link.up_bytes_per_second = kUplinkRate;
+  process = cluster.start_client(user);
+  std::vector<std::shared_ptr<size_t>> ranks;
+  std::vector<Task<Result<Payload>>> fetches;
+  for (const ChunkAddress& other : addresses) {
+    ranks.push_back(process->client.add_fetch_rank(other, ranks.size()));
+    fetches.push_back(process->client.fetch_chunk(other));
+    fetches.back().start();
+  }
+  // One holder needs 16 s.
+  ASSERT_TRUE(world.run_until([&] { return fetches.front().is_done(); }, 10s));
+  EXPECT_TRUE(fetches.front().await_resume());
+}
+
+TEST_F(ReadTest, SlowHoldersDoNotDelayTheEndOfALongRead) {
+  constexpr size_t kChunkCount = 600;
+  constexpr double kRate = 25e6;
+  cluster.add_nodes(45);
+  const auto addresses = list_addresses(upload(*process, {"long", kChunkCount}));
+  world.run_for(1min);
+  // A chunk takes these six holders 26 s, and the whole read takes the link 25 s.
+  for (size_t index = 3; index < 9; ++index)
+    cluster.nodes[index].host.link.up_bytes_per_second = 40e3;
+  process =
+      cluster.start_client(cluster.add_user({.latency = 30ms, .down_bytes_per_second = kRate}));
+  const TimePoint start_time = world.get_time();
+  ASSERT_TRUE(world.run_task(download_file(process->context.loop, process->client, addresses)));
+  EXPECT_LT(to_seconds(world.get_time() - start_time), kChunkCount * kMiB / kRate + 6);
+}
+
+TEST_F(ReadTest, ConcurrentReadersOfOneChunkShareOneDiskRead) {
+  NodeHost& holder = *holders.front();
+  holder.host.link.up_bytes_per_second = 2e6;
+  const uint64_t initial_count = holder.host.disk.verified_read_count;
+  wire::FetchChunkRequest request;
+  request.set_address(address.to_bytes());
+  std::deque<Process> readers;
+  std::vector<Task<Result<Reply<wire::FetchChunkResponse>>>> fetches;
+  while (readers.size() < 20) {
+    Process& reader = readers.emplace_back(world, world.add_host({}),
+                                           world.generate_key_pair().public_key, std::nullopt);
+    fetches.push_back(call_rpc(reader.transport, get_destination(*holder.get_record()), request,
+                               {.timeout = 1min,
+                                .priority = Priority::kClient,
+                                .max_response_payload_size = kMaxChunkSize}));
+    fetches.back().start();
+  }
+  world.run_for(2s);
+  EXPECT_EQ(holder.host.disk.verified_read_count, initial_count + 1);
+  world.run_for(30s);
+  for (auto& fetch : fetches) {
+    ASSERT_TRUE(fetch.is_done());
+    EXPECT_EQ(fetch.await_resume().value().payload.get_bytes(), "file/0/0");
+  }
+}
+
 TEST_F(ReadTest, ProbesOfLostChunksDoNotExtendEachOthersBudget) {
   std::vector<Task<Result<ChunkProbe>>> probes(20);
   for (auto& probe : probes) {

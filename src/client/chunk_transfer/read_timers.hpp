@@ -12,10 +12,9 @@ inline constexpr Duration kSampleLifetime = 5min;
 // The minimum of each hedge's delay, and the delay while the link is silent.
 inline constexpr Duration kMinReadHedgeDelay = 200ms;
 inline constexpr Duration kSilentLinkHedgeDelay = 1s;
-// Ranges are used for the chunks of a download's last kTailReadDuration, unless whole chunks take
-// less than kMinRangedDuration, as in a LAN. A link that needs longer for one chunk always uses
-// them.
-inline constexpr Duration kTailReadDuration = 8s;
+// Chunks that take less than kMinRangedDuration, as in a LAN, are requested whole. Those that take
+// more than kMaxWholeChunkDuration never are, so that a lost connection loses one block.
+inline constexpr Duration kMaxWholeChunkDuration = 8s;
 inline constexpr Duration kMinRangedDuration = 150ms;
 inline constexpr Duration kProbeCallTimeout = 10s;
 
