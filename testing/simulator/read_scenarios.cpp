@@ -122,7 +122,7 @@ void measure_ranges(Simulation& simulation, const Addresses& addresses, const ch
   for (size_t index = 0; index < kReadCount; ++index) {
     const auto process = start_reader(simulation, make_reader_link(100));
     const TimePoint start_time = simulation.world.get_time();
-    const Addresses range(addresses.begin() + 2 * index, addresses.begin() + 2 * index + 2);
+    const Addresses range{addresses.at(2 * index), addresses.at(2 * index + 1)};
     simulation.expect_that(simulation.world.run_task(read_in_order(*process, range)).has_value(),
                            "the range is read");
     durations_s.push_back(to_seconds(simulation.world.get_time() - start_time));

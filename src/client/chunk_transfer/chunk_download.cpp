@@ -157,10 +157,7 @@ Task<Result<>> ChunkDownload::transfer_blocks(bool may_split) {
     schedule_blocks(whole_transfer, transfer_start_time);
     schedule_blocks(range_transfer, transfer_start_time);
     if (has_all_blocks()) co_return {};
-    // Downloads that kept the lease of a failed flow while they wait for another would deadlock.
-    for (SourcePtr& supplier : suppliers_) {
-      if (supplier && supplier->has_failed) supplier = nullptr;
-    }
+    release_failed_suppliers();
     const size_t flow_count = whole_transfer.get_flow_count() + range_transfer.get_flow_count();
     if (!uses_blocks && may_split && flow_count > 0 && is_whole_chunk_late(transfer_start_time)) {
       uses_blocks = true;
@@ -173,17 +170,31 @@ Task<Result<>> ChunkDownload::transfer_blocks(bool may_split) {
     } else if (std::vector<RecordPtr> candidates = list_candidates(); !candidates.empty()) {
       add_source(transfer, co_await context_.holders.acquire_peer(std::move(candidates)), nullptr);
       continue;
-    } else if (has_busy_holder_ && transfer.get_finished_count() > previous_block_count) {
-      // A new attempt would discard the blocks that have arrived.
-      previous_block_count = transfer.get_finished_count();
-      search_.forget_requests();
-    } else if (!search_.widen_search()) {
-      if (has_busy_holder_)
-        context_.busy_end_time = context_.loop.get_time() + 2 * kConditionLifetime;
-      co_return std::unexpected(search_.describe_failure());
+    } else {
+      CO_RETURN_IF_ERROR(find_further_candidates(
+          std::exchange(previous_block_count, transfer.get_finished_count()) <
+          transfer.get_finished_count()));
     }
     co_await changed_.wait_for(uses_blocks ? block_transfer::kCheckInterval : kMinReadHedgeDelay);
   }
+}
+
+// Downloads that kept the lease of a failed flow while they wait for another would deadlock.
+void ChunkDownload::release_failed_suppliers() {
+  for (SourcePtr& supplier : suppliers_) {
+    if (supplier && supplier->has_failed) supplier = nullptr;
+  }
+}
+
+Result<> ChunkDownload::find_further_candidates(bool has_new_blocks) {
+  if (has_busy_holder_ && has_new_blocks) {
+    // A new attempt would discard the blocks that have arrived.
+    search_.forget_requests();
+    return {};
+  }
+  if (search_.widen_search()) return {};
+  if (has_busy_holder_) context_.busy_end_time = context_.loop.get_time() + 2 * kConditionLifetime;
+  return std::unexpected(search_.describe_failure());
 }
 
 void ChunkDownload::expect_blocks(RangeTransfer& transfer, size_t block_count) {

@@ -61,6 +61,9 @@ class ChunkDownload {
   std::vector<RecordPtr> list_candidates() const;
   bool should_use_blocks() const;
   Task<Result<>> transfer_blocks(bool may_split);
+  void release_failed_suppliers();
+  // Is called while no flow runs and no candidate is left. Fails if none will come.
+  Result<> find_further_candidates(bool has_new_blocks);
   void expect_blocks(RangeTransfer& transfer, size_t block_count);
   // Returns whether blocks should race the running request for the whole chunk.
   bool is_whole_chunk_late(TimePoint request_time) const;

@@ -154,7 +154,7 @@ Task<Result<>> ReadStream::prefetch_file(InodePtr file, uint64_t offset) {
       co_await moved_.wait();
     CO_ASSIGN_OR_RETURN(const auto leaf, co_await leaves.read_next());
     if (!leaf) co_return {};
-    is_at_end_ = !cache_.find_piece(*file, leaf->offset) && is_end_(*file, leaf->offset);
+    is_at_end_ = is_end_(*file, leaf->offset);
     if (is_at_end_) co_return {};
     if (leaf->offset == kPieceSize && file->entry.get_totals().size >= kMinClipSize) {
       tail_prefetchers_.spawn(prefetch_tail(file));

@@ -12,7 +12,7 @@ namespace larkspur::playback {
 // The window starts small, so that a probe wastes little, and grows with what is read.
 class ReadStream {
  public:
-  // Returns whether the read-ahead ends before the uncached piece at `offset`.
+  // Returns whether the read-ahead ends before the piece at `offset`.
   using EndPredicate = std::function<bool(const Inode& file, uint64_t offset)>;
 
   ReadStream(ArchiveReader& reader, PieceCache& cache, PiecePtr first_piece, EndPredicate is_end);
