@@ -64,7 +64,7 @@ All are from one machine or simulated. Only the first row had quiet cores.
 | The writer is destroyed, paused or cut off under uploads and deposits | `test_standby_replaces_lost_writer`: SQLite, one shared PostgreSQL server, and one for each process; clients and nodes of the last release | The slowest upload of each of the nine cases takes 10.6 to 11.0 s. That is the client's timeout for one attempt, since a takeover needs about 6 s |
 | Three of seven replicas die at once; all but two die minutes apart, and return | `test_replica_set_follows_listed_hosts.py`, with production's timers, once each | The slowest upload takes 1.4 and 1.1 s |
 | A change of the set | `SetPolicyTest`, simulated, with a round trip of 100 ms and ten payments a second | The slowest payment takes 573 ms. So the bound of 1 s holds up to a round trip of about 170 ms |
-| The log's model | 20,000 ordinary seeds; 20,000 severe ones; 7,000 with standbys and automatic changes | No loss; 840 runs with a loss, each with a restore; no loss, and a takeover within 15 s in each |
+| The log's model | 20,000 ordinary seeds; 20,000 severe ones; 8,000 with standbys and automatic changes | No loss; 840 runs with a loss, each with a restore; no loss, and a takeover within 15 s in each |
 | The accounts' model | Seeds 0 to 999, and 3901 | All pass |
 | Lines of `src/ledger` without tests | 585 added, 334 removed | **251 more.** The standbys and the set's policy outweigh what one writer removes. The code that serves after a possible loss is still there |
 
