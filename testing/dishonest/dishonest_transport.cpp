@@ -22,7 +22,8 @@ constexpr Duration kForever = 24h;
 bool is_chunk_method(MethodId method) {
   return (kFetchChunk <= method && method <= kCollectReceipts) ||
          method == Rpc<wire::ProveChunksRequest>::kMethod ||
-         method == Rpc<wire::ForwardChunkRequest>::kMethod;
+         method == Rpc<wire::ForwardChunkRequest>::kMethod ||
+         method == Rpc<wire::ReserveUplinkRequest>::kMethod;
 }
 
 Duration compute_trickle_duration(size_t byte_count) {

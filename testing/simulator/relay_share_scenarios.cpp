@@ -1,4 +1,4 @@
-// The share of a large read that relays carry, and its cost to the reader's NAT table.
+// The share of a large read that relays carry, and the time that a node needs to replace them.
 #include <spdlog/spdlog.h>
 
 #include "testing/cluster/file_transfer.hpp"
@@ -92,9 +92,50 @@ void use_small_sections(FleetOptions& options, Random& /*random*/) {
       std::min(6, static_cast<int>(std::bit_width(options.dialable_count / 100)));
 }
 
+void run_dead_relays(Simulation& simulation) {
+  constexpr Duration kMaxRecoveryDuration = 30s;
+  simulation.start_network(30s);
+  simulation.preload_chunks(500);
+  simulation.run_for(draw_duration(simulation.get_random(), 1min, 2min));
+  NodeList victims;
+  const auto is_relayed = [](const NodeMachine& node) { return node.get_record()->is_relayed(); };
+  NodeList subjects = simulation.draw_responsive_nodes(8, is_relayed);
+  for (const NodeMachine* subject : subjects) {
+    for (const RelayAddress& relay : subject->get_record()->route.relays)
+      victims.push_back(simulation.find_node(relay.key));
+  }
+  std::ranges::copy(
+      simulation.draw_responsive_nodes(
+          simulation.nodes.size() / 8,
+          [&](const NodeMachine& node) { return std::ranges::count(subjects, &node) == 0; }),
+      std::back_inserter(victims));
+  for (NodeMachine* victim : victims) victim->cut_power();
+  const auto has_recovered = [&](const NodeMachine* node) {
+    const RecordPtr record = node->get_record();
+    return record->state == NodeState::kActive &&
+           std::ranges::any_of(record->route.relays, [&](const RelayAddress& relay) {
+             return simulation.find_node(relay.key)->is_alive();
+           });
+  };
+  std::map<const NodeMachine*, Duration> durations;  // Until the end of the node's last outage.
+  for (Duration time = 0s; time < 4min; time += 1s) {
+    for (const NodeMachine* subject : subjects) {
+      if (!has_recovered(subject)) durations[subject] = time + 1s;
+    }
+    simulation.run_for(1s);
+  }
+  for (const NodeMachine* subject : subjects) {
+    simulation.figures["recovery_s"].push_back(durations[subject] / 1s);
+    simulation.expect_that(durations[subject] <= kMaxRecoveryDuration,
+                           subject->get_name() + " is active with a live relay within 30 s");
+  }
+}
+
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"large-read", "20 GiB are read from 7,500 nodes; measures relayed bytes and NAT entries",
      run_large_read, 5000, 5000, use_small_sections},
+    {"dead-relays", "a quarter of the nodes lose power, among them all relays of eight nodes",
+     run_dead_relays, 100, 100},
 });
 
 }  // namespace

@@ -45,6 +45,10 @@ void add_chunk_requests(Samples& samples, TappedCluster& tapped) {
   forward.set_receiver_id(tapped.cluster.nodes[2].identity.id.to_bytes());
   add_request(samples, forward);
 
+  wire::ReserveUplinkRequest reservation;
+  reservation.set_address(store.address());
+  add_request(samples, reservation);
+
   wire::StoreChunkRequest pulled_store = store;
   pulled_store.mutable_ticket()->set_sender_id(forward.receiver_id());
   pulled_store.mutable_ticket()->set_payload_size(1);

@@ -66,7 +66,7 @@ class Push {
     std::vector<size_t> awaited_blocks(chunk_.get_block_count());
     std::iota(awaited_blocks.begin(), awaited_blocks.end(), 0);
     if (options_.is_reversed) std::ranges::reverse(awaited_blocks);
-    add_flow(transfer, nullptr);
+    while (started_flow_count_ < options_.initial_flow_count) add_flow(transfer, nullptr);
     while (true) {
       CO_RETURN_IF_ERROR(check_source());
       transfer.set_max_queue_length(may_use_several_flows() ? kBlockCountPerFlow : SIZE_MAX);
@@ -101,7 +101,7 @@ class Push {
   }
 
   bool try_add_flow(RangeTransfer& transfer) {
-    if (started_flow_count_ == kMaxFlowCount || !may_use_several_flows() ||
+    if (started_flow_count_ >= kMaxFlowCount || !may_use_several_flows() ||
         !transfer.needs_another_flow())
       return false;
     const auto permit = options_.try_acquire_flow(transfer.estimate_remaining_duration());

@@ -18,6 +18,8 @@ struct PushOptions {
   bool may_use_new_connection = false;
   // Sends the last block first, to complement another sender.
   bool is_reversed = false;
+  // The flows that share the ranges from the start.
+  size_t initial_flow_count = 1;
   // Optional. Gets the transfer's expected remaining time, and returns a permit for one more flow,
   // or null.
   std::function<std::shared_ptr<const void>(Duration)> try_acquire_flow{};

@@ -105,14 +105,12 @@ Result<> ChunkAccess::check_capacity() const {
 
 Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Signed proof,
                                                 IncomingRequest& request,
-                                                PayloadClass payload_class,
-                                                std::function<void(Payload)> on_verified,
-                                                bool is_hedge) {
+                                                PayloadClass payload_class, WriteOptions options) {
   CO_ASSIGN_OR_RETURN(const Amount price,
                       context_.get_codec().verify_payment_proof(proof, address));
   // A coordinator forwards a hedge's blocks at the pace of its client.
-  const bool is_trusted = !is_hedge && is_peer_(request.peer_key);
-  if (!is_hedge) {
+  const bool is_trusted = !options.is_hedge && is_peer_(request.peer_key);
+  if (!options.is_hedge) {
     co_await wait_until(context_.loop, arrival_ended_, kMergeTimeout,
                         [&] { return !arriving_addresses_.contains(address); });
   }
@@ -136,12 +134,13 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
   const bool keeps_class = is_trusted || payload_class == PayloadClass::kCoordinatorWrite;
   CO_ASSIGN_OR_RETURN(
       auto permit,
-      co_await admit_write(request, keeps_class ? payload_class : PayloadClass::kClientWrite));
+      co_await admit_write(request, keeps_class ? payload_class : PayloadClass::kClientWrite,
+                           options.rank));
   if (!is_trusted && payload_class == PayloadClass::kRepairWrite) {
     if (is_arriving(address)) co_return make_arrival_error();
     arrival.mark_as_push();
   }
-  auto read = read_verified_payload(address, request, std::move(permit), !is_trusted);
+  auto read = read_verified_payload(address, request, permit, !is_trusted);
   if (check_arrival_ && is_trusted && payload_class != PayloadClass::kCoordinatorWrite)
     read = race(context_.loop, std::move(read), fail_with_arrival_check(address));
   if (payload_class != PayloadClass::kCoordinatorWrite && is_peer_(request.peer_key))
@@ -155,26 +154,33 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
     co_return price;
   }
   CO_ASSIGN_OR_RETURN(Payload payload, std::move(result));
-  on_verified(payload);
+  options.listener(payload);
+  if (payload_class == PayloadClass::kCoordinatorWrite) pool_.finish_arrival(*permit);
   CO_RETURN_IF_ERROR(
       co_await arrival.store_chunk({std::move(payload), proof.SerializeAsString()}, payload_class));
   co_return price;
 }
 
-Task<Result<Payload>> ChunkAccess::receive_transit_chunk(ChunkAddress address, wire::Signed proof,
-                                                         IncomingRequest& request) {
+Task<Result<>> ChunkAccess::receive_transit_chunk(ChunkAddress address, wire::Signed proof,
+                                                  IncomingRequest& request, WriteOptions options) {
   CO_RETURN_IF_ERROR(context_.get_codec().verify_payment_proof(proof, address));
-  CO_ASSIGN_OR_RETURN(auto permit, co_await admit_write(request, PayloadClass::kCoordinatorWrite));
-  co_return co_await read_verified_payload(address, request, std::move(permit), true);
+  CO_ASSIGN_OR_RETURN(const auto permit,
+                      co_await admit_write(request, PayloadClass::kCoordinatorWrite, options.rank));
+  CO_ASSIGN_OR_RETURN(Payload payload,
+                      co_await read_verified_payload(address, request, permit, true));
+  options.listener(std::move(payload));
+  pool_.finish_arrival(*permit);
+  co_return {};
 }
 
 Task<Result<PayloadPool::PermitPtr>> ChunkAccess::admit_write(const IncomingRequest& request,
-                                                              PayloadClass payload_class) {
+                                                              PayloadClass payload_class,
+                                                              size_t rank) {
   auto permit = co_await (is_peer_(request.peer_key)
                               ? pool_.acquire(payload_class, request.peer_key, request.payload_size)
                               : pool_.acquire_for_subnet(payload_class, request.peer_key,
                                                          request.peer_endpoint.address.get_subnet(),
-                                                         request.payload_size));
+                                                         request.payload_size, rank));
   if (!permit) ++context_.counters.busy_count;
   co_return permit;
 }

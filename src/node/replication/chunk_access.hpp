@@ -8,6 +8,7 @@
 #include "common/protocol/chunk_store.hpp"
 #include "node/replication/payload_pool.hpp"
 #include "node/replication/replication_context.hpp"
+#include "node/replication/write_options.hpp"
 
 namespace larkspur::replication {
 
@@ -77,16 +78,15 @@ class ChunkAccess {
   // Fails with kDiskFull unless another chunk fits beside those that are arriving.
   Result<> check_capacity() const;
 
-  // Stores the payload of `request` and returns the paid price. `on_verified` is called before the
-  // disk write, unless an intact copy is already stored.
+  // Stores the payload of `request` and returns the paid price. The listener is called unless
+  // an intact copy is already stored.
   Task<Result<Amount>> receive_chunk(ChunkAddress address, wire::Signed proof,
                                      IncomingRequest& request, PayloadClass payload_class,
-                                     std::function<void(Payload)> on_verified,
-                                     bool is_hedge = false);
+                                     WriteOptions options);
 
-  // Returns the verified payload of `request` without storing it.
-  Task<Result<Payload>> receive_transit_chunk(ChunkAddress address, wire::Signed proof,
-                                              IncomingRequest& request);
+  // Passes the verified payload of `request` to the listener without storing it.
+  Task<Result<>> receive_transit_chunk(ChunkAddress address, wire::Signed proof,
+                                       IncomingRequest& request, WriteOptions options);
 
   // Fails with kInvalidProof or kHashMismatch unless the chunk is the paid one at `address`.
   Task<Result<>> verify_chunk(ChunkAddress address, wire::Signed proof, Payload payload);
@@ -107,7 +107,7 @@ class ChunkAccess {
 
  private:
   Task<Result<PayloadPool::PermitPtr>> admit_write(const IncomingRequest& request,
-                                                   PayloadClass payload_class);
+                                                   PayloadClass payload_class, size_t rank);
   Task<Result<Payload>> read_verified_payload(ChunkAddress address, IncomingRequest& request,
                                               PayloadPool::PermitPtr permit, bool is_preemptible);
   Task<Result<Payload>> fail_at_preemption(const PayloadPool::Permit& permit);

@@ -23,29 +23,26 @@ struct ClassLimits {
   // A stopped client keeps its permits until the transport's minimum rate ends its transfers.
   // While one client is alone in such a class, a second one is therefore always admitted.
   bool serves_clients = false;
-  // Is added to the released bytes, so that the limit also grows if lossy paths, and not the node's
-  // link, hold each payload for about `window`.
-  uint64_t headroom_bytes = 0;
   // Up to this, the limit is at least half of the bytes that have recently passed within `window`.
   // Slow transfers are then due to their peers, which must not leave the node's link idle.
   uint64_t fast_link_bytes = 0;
-  // A coordinator's chunk also occupies the buffers of a connection for each copy.
-  uint64_t max_bytes = PayloadPool::kCapacity;
+  // The other classes may borrow the unused guarantee, except for this much.
+  uint64_t reserved_bytes = std::min<uint64_t>(guaranteed_bytes, kMaxChunkSize);
 };
 
 // In the order of PayloadClass. The senders of replicas limit their own rate.
 constexpr std::array<ClassLimits, 11> kClassLimits{{
-    {2 * kMiB, 3 * kMiB, 12s, true, 2 * kMiB, 0, 18 * kMiB},
+    {2 * kMiB, PayloadPool::kCapacity, 8s, true},
     {10 * kMiB, PayloadPool::kCapacity, 8s},
     // A fast node has many bands, and fetches their chunks from slow and busy sources.
-    {17 * kMiB, 7 * kMiB, 6s},
+    {17 * kMiB, 7 * kMiB, 6s, false, 0, 3 * kMiB},
     {2 * kMiB, 4 * kMiB, 4s, true},
-    {2 * kMiB, 2 * kMiB, 2s, false, 0, 5 * kMiB},
-    {1 * kMiB, 1 * kMiB, 1s, false, 0, 2 * kMiB},
+    {2 * kMiB, 2 * kMiB, 2s, false, 5 * kMiB},
+    {1 * kMiB, 1 * kMiB, 1s, false, 2 * kMiB},
     {0, 3 * kMiB, 2s, true},
     {1 * kMiB, 2 * kMiB, 100ms},
     {0, 2 * kMiB, 2s},
-    {0, PayloadPool::kCapacity, 8s},
+    {2 * kMiB, PayloadPool::kCapacity, 8s},
     {0, 8 * kMiB, 8s, true},
 }};
 
@@ -53,9 +50,8 @@ static_assert(std::transform_reduce(kClassLimits.begin(), kClassLimits.end(), ui
                                     std::plus(), std::mem_fn(&ClassLimits::guaranteed_bytes)) <
               PayloadPool::kCapacity);
 
-// Only this much of a class's unused guarantee is kept free, and the other classes may borrow the
-// rest. A class that grows takes it back as their payloads are released.
-constexpr uint64_t kMaxIdleReserveBytes = 3 * kMiB;
+// Only classes within their guarantee may use this much, so they take back what others borrowed.
+constexpr uint64_t kGrowthReserveBytes = kMaxChunkSize;
 
 // Covers the request's own state, and bounds the number of permits for tiny payloads.
 constexpr uint64_t kMinChargedBytes = 32 * kKiB;
@@ -187,8 +183,6 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
   void release_permit(Permit& permit) {
     const size_t class_index = permit.demand.class_index;
     const TimePoint now = loop_.get_time();
-    classes_[class_index].is_congested = kClassLimits[class_index].headroom_bytes > 0 &&
-                                         now - permit.grant_time > kClassLimits[class_index].window;
     if (permit.demand.byte_count == kMaxChunkSize &&
         now - permit.grant_time < kClassLimits[class_index].window) {
       classes_[class_index].fast_bytes.add_value(now, kMaxChunkSize);
@@ -210,17 +204,26 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     serve_waiters();
   }
 
-  void set_expected_rate(PayloadClass payload_class, uint64_t bytes_per_second) {
-    const size_t index = std::to_underlying(payload_class);
-    classes_[index].expected_bytes = bytes_per_second * (kClassLimits[index].window / 1s);
-    serve_waiters();
+  void finish_arrival(Permit& permit) {
+    Demand demand = permit.demand;
+    demand.class_index = std::to_underlying(PayloadClass::kForward);
+    add_bytes(demand);
+    return_bytes(permit, demand.byte_count);
+    permit.demand = demand;
+  }
+
+  void set_upload_limit(uint64_t byte_count) {
+    if (std::exchange(upload_limit_, byte_count) < byte_count) serve_waiters();
   }
 
   uint64_t count_free_bytes(size_t class_index) const {
-    const uint64_t limit =
-        std::min({compute_throughput_limit(class_index),
-                  std::min(compute_memory_limit(class_index), kClassLimits[class_index].max_bytes) +
-                      classes_[class_index].extra_bytes});
+    const uint64_t limit = compute_throughput_limit(class_index);
+    return std::min(limit - std::min(limit, classes_[class_index].used_bytes),
+                    count_free_memory(class_index));
+  }
+
+  uint64_t count_free_memory(size_t class_index) const {
+    const uint64_t limit = compute_memory_limit(class_index) + classes_[class_index].extra_bytes;
     return limit - std::min(limit, classes_[class_index].used_bytes);
   }
 
@@ -239,59 +242,58 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
  private:
   struct ClassUsage {
     DecayingSum released_bytes;
-    uint64_t expected_bytes = 0;  // What the link could release within the window.
     uint64_t used_bytes = 0;
     uint64_t extra_bytes = 0;  // Beyond kCapacity, and for this class alone.
     DecayingSum fast_bytes{2min};
     std::map<PublicKey, uint64_t> peer_bytes{};
     std::map<std::optional<IpAddress>, uint64_t> subnet_bytes{};
     std::list<uint64_t> slow_byte_counts{};  // Of the payloads that arrive slowly, oldest first.
-    bool is_congested =
-        false;  // The class has headroom, and held its latest payload for over its window.
   };
 
   bool has_room(const Demand& demand) const {
     const ClassUsage& usage = classes_[demand.class_index];
     return (kClassLimits[demand.class_index].serves_clients && usage.peer_bytes.size() == 1 &&
-            !usage.peer_bytes.contains(demand.peer)) ||
+            !usage.peer_bytes.contains(demand.peer) &&
+            demand.byte_count <= compute_throughput_limit(demand.class_index)) ||
            demand.byte_count <= count_free_bytes(demand.class_index);
   }
 
   uint64_t compute_throughput_limit(size_t class_index) const {
+    if (class_index == std::to_underlying(PayloadClass::kCoordinatorWrite)) return upload_limit_;
     const ClassUsage& usage = classes_[class_index];
     const ClassLimits& limits = kClassLimits[class_index];
     const TimePoint now = loop_.get_time();
     const auto recent_bytes = static_cast<uint64_t>(usage.released_bytes.get_value(now));
     const auto fast_bytes = static_cast<uint64_t>(usage.fast_bytes.get_value(now));
-    const uint64_t headroom_bytes = usage.is_congested ? 0 : limits.headroom_bytes;
-    return std::max({std::max(recent_bytes, usage.expected_bytes) + headroom_bytes,
-                     limits.initial_bytes, std::min(fast_bytes / 2, limits.fast_link_bytes)});
+    return std::max(
+        {recent_bytes, limits.initial_bytes, std::min(fast_bytes / 2, limits.fast_link_bytes)});
   }
 
   uint64_t compute_memory_limit(size_t class_index) const {
     uint64_t reserved_bytes = 0;  // Used by the other classes, or kept free for them.
-    uint64_t firm_bytes = 0;      // The same without the room for their growth.
     for (size_t index = 0; index < classes_.size(); ++index) {
       if (index == class_index) continue;
       const ClassUsage& usage = classes_[index];
-      const uint64_t used_bytes = usage.used_bytes - std::min(usage.used_bytes, usage.extra_bytes);
-      const uint64_t guaranteed_bytes = kClassLimits[index].guaranteed_bytes;
-      reserved_bytes += std::clamp(guaranteed_bytes, used_bytes, used_bytes + kMaxIdleReserveBytes);
-      firm_bytes += std::max(used_bytes, std::min(guaranteed_bytes, kMaxIdleReserveBytes));
+      reserved_bytes += std::max(usage.used_bytes - std::min(usage.used_bytes, usage.extra_bytes),
+                                 kClassLimits[index].reserved_bytes);
     }
     const uint64_t capacity =
         get_budget_ ? std::clamp(get_budget_(), kMinCapacity, kCapacity) : kCapacity;
-    const uint64_t guaranteed_bytes =
-        std::min(kClassLimits[class_index].guaranteed_bytes,
-                 std::max(capacity - std::min(capacity, firm_bytes), kMaxIdleReserveBytes));
-    return std::max(guaranteed_bytes, capacity - std::min(capacity, reserved_bytes));
+    const uint64_t available_bytes = capacity - std::min(capacity, reserved_bytes);
+    return std::max(std::min(kClassLimits[class_index].guaranteed_bytes,
+                             std::max(available_bytes, kClassLimits[class_index].reserved_bytes)),
+                    available_bytes - std::min(available_bytes, kGrowthReserveBytes));
   }
 
-  PermitPtr grant_permit(const Demand& demand) {
+  void add_bytes(const Demand& demand) {
     ClassUsage& usage = classes_[demand.class_index];
     usage.used_bytes += demand.byte_count;
     usage.peer_bytes[demand.peer] += demand.byte_count;
     usage.subnet_bytes[demand.subnet] += demand.byte_count;
+  }
+
+  PermitPtr grant_permit(const Demand& demand) {
+    add_bytes(demand);
     return std::make_shared<Permit>(weak_from_this(), demand, loop_.get_time());
   }
 
@@ -334,6 +336,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
   std::vector<ClassUsage> classes_;
   std::list<Waiter*> waiters_;
   size_t next_class_index_ = 0;
+  uint64_t upload_limit_ = kCapacity;
 };
 
 PayloadPool::Permit::~Permit() {
@@ -357,10 +360,11 @@ Task<Result<PayloadPool::PermitPtr>> PayloadPool::acquire(PayloadClass payload_c
 Task<Result<PayloadPool::PermitPtr>> PayloadPool::acquire_for_subnet(PayloadClass payload_class,
                                                                      PublicKey peer,
                                                                      IpAddress subnet,
-                                                                     uint64_t byte_count) {
+                                                                     uint64_t byte_count,
+                                                                     size_t rank) {
   Demand demand(payload_class, peer, byte_count);
   demand.subnet = subnet;
-  return state_->acquire(demand, 0);
+  return state_->acquire(demand, rank);
 }
 
 Task<> PayloadPool::wait_for_preemption(const Permit& permit) {
@@ -372,11 +376,9 @@ void PayloadPool::shrink_permit(Permit& permit, uint64_t byte_count) {
   state_->return_bytes(permit, permit.demand.byte_count - kept_bytes);
 }
 
-void PayloadPool::set_send_rate(uint64_t bytes_per_second) {
-  constexpr uint64_t kForwardCountPerChunk = 6;
-  state_->set_expected_rate(PayloadClass::kCoordinatorWrite,
-                            bytes_per_second / kForwardCountPerChunk);
-}
+void PayloadPool::finish_arrival(Permit& permit) { state_->finish_arrival(permit); }
+
+void PayloadPool::set_upload_limit(uint64_t byte_count) { state_->set_upload_limit(byte_count); }
 
 void PayloadPool::set_band_count(size_t band_count) {
   state_->raise_guarantee(PayloadClass::kRepairWrite, band_count * kRepairBytesPerBand);
@@ -389,6 +391,10 @@ bool PayloadPool::has_waiter(PayloadClass payload_class) const {
 uint64_t PayloadPool::count_free_bytes(PayloadClass payload_class) const {
   return has_waiter(payload_class) ? 0
                                    : state_->count_free_bytes(std::to_underlying(payload_class));
+}
+
+uint64_t PayloadPool::count_free_memory(PayloadClass payload_class) const {
+  return state_->count_free_memory(std::to_underlying(payload_class));
 }
 
 uint64_t PayloadPool::get_used_bytes() const { return state_->get_used_bytes(); }

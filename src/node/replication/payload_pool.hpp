@@ -12,7 +12,7 @@
 namespace larkspur::replication {
 
 enum class PayloadClass : uint8_t {
-  kCoordinatorWrite,  // From a client to a coordinator, which holds it until it is forwarded.
+  kCoordinatorWrite,  // Arriving from a client at its coordinator.
   kReplicaWrite,      // Forwarded by a coordinator.
   kRepairWrite,       // Fetched, or pushed by another holder.
   kClientRead,
@@ -21,7 +21,7 @@ enum class PayloadClass : uint8_t {
   kTransit,      // Carried between a client and another node.
   kPossession,   // Hashed for a proof of possession, so held for no peer's link.
   kBlockRead,    // One block of a client read, while kClientRead is full.
-  kForwardRead,  // Sent in place of the chunk's coordinator.
+  kForward,      // A new chunk whose copies this node sends.
   kClientWrite,  // Any other write whose pace a client sets, or a node that is no peer.
 };
 
@@ -56,15 +56,16 @@ class PayloadPool {
   // The same for a sender that can have any number of keys: the `subnet` that holds the least of
   // the class goes first.
   Task<Result<PermitPtr>> acquire_for_subnet(PayloadClass payload_class, PublicKey peer,
-                                             IpAddress subnet, uint64_t byte_count);
+                                             IpAddress subnet, uint64_t byte_count, size_t rank);
   // Runs while the payload of `permit` arrives. Returns once it must be cancelled, because another
   // peer waits while several slow payloads hold over half of what the class uses.
   Task<> wait_for_preemption(const Permit& permit);
   // Lowers a permit that was acquired before the payload's size was known.
   void shrink_permit(Permit& permit, uint64_t byte_count);
-  // Lets kCoordinatorWrite admit what an uplink of this rate forwards within the class's window,
-  // before any payload has been released.
-  void set_send_rate(uint64_t bytes_per_second);
+  // Moves a permit of kCoordinatorWrite to kForward.
+  void finish_arrival(Permit& permit);
+  // Sets the limit of kCoordinatorWrite, which does not follow its throughput.
+  void set_upload_limit(uint64_t byte_count);
 
   // Raises the guaranteed share of kRepairWrite, beyond kCapacity, to kRepairBytesPerBand per band.
   void set_band_count(size_t band_count);
@@ -72,6 +73,8 @@ class PayloadPool {
   bool has_waiter(PayloadClass payload_class) const;
   // Returns how much the class would admit now without a wait.
   uint64_t count_free_bytes(PayloadClass payload_class) const;
+  // The same if only memory limited the class.
+  uint64_t count_free_memory(PayloadClass payload_class) const;
   uint64_t get_used_bytes() const;
 
  private:

@@ -12,7 +12,7 @@ namespace {
 constexpr std::array kClasses{PayloadClass::kCoordinatorWrite, PayloadClass::kReplicaWrite,
                               PayloadClass::kRepairWrite,      PayloadClass::kClientRead,
                               PayloadClass::kUrgentRead,       PayloadClass::kBackgroundRead,
-                              PayloadClass::kPossession};
+                              PayloadClass::kPossession,       PayloadClass::kForward};
 
 class PayloadPoolTest : public ::testing::Test {
  protected:
@@ -63,7 +63,6 @@ TEST_F(PayloadPoolTest, FollowsItsBudgetAndKeepsAShareForEveryClass) {
 
 TEST_F(PayloadPoolTest, UploadsBorrowTheIdleShareOfRepairUntilRepairNeedsIt) {
   for (int round = 0; round < 10; ++round) fill_class(PayloadClass::kRepairWrite);
-  pool.set_send_rate(100 * kMiB);
   auto uploads = fill_class(PayloadClass::kCoordinatorWrite);
   EXPECT_GE(uploads.size(), 18);
   std::ranges::move(fill_class(PayloadClass::kReplicaWrite),
@@ -115,6 +114,18 @@ TEST_F(PayloadPoolTest, AStoppedClientDoesNotShutOthersOut) {
       EXPECT_TRUE(pool.try_acquire(payload_class, {{1}}, kMiB));
     }
   }
+}
+
+TEST_F(PayloadPoolTest, TheUploadLimitCountsOnlyArrivingChunks) {
+  pool.set_upload_limit(2 * kMiB);
+  const auto permits = fill_class(PayloadClass::kCoordinatorWrite);
+  ASSERT_EQ(permits.size(), 2);
+  pool.finish_arrival(*permits[0]);
+  EXPECT_EQ(pool.count_free_bytes(PayloadClass::kCoordinatorWrite), kMiB);
+  EXPECT_EQ(pool.get_used_bytes(), 2 * kMiB);
+  // Without room in the backlog, a second client gets no exception either.
+  pool.set_upload_limit(0);
+  EXPECT_FALSE(pool.try_acquire(PayloadClass::kCoordinatorWrite, {{1}}, kMiB));
 }
 
 TEST_F(PayloadPoolTest, AFloodingPeerGetsNoMoreThanOthers) {

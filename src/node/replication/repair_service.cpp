@@ -192,7 +192,7 @@ Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(
     if (request.is_fresh()) hinted_handoff_.add_pushed_chunk(address);
   };
   CO_RETURN_IF_ERROR(co_await access_.receive_chunk(address, request.proof(), incoming,
-                                                    PayloadClass::kRepairWrite, on_verified));
+                                                    PayloadClass::kRepairWrite, {on_verified}));
   co_return wire::PushChunkResponse();
 }
 

@@ -1,7 +1,5 @@
 #include "common/rpc/forwarding_transport.hpp"
-#include "node/services/forward_links.hpp"
 #include "node/services/node_fixture.hpp"
-#include "testing/support/virtual_loop.hpp"
 
 namespace larkspur::sim {
 namespace {
@@ -33,8 +31,12 @@ TEST_F(NodeTest, ACoordinatorAdmitsItsCreditAndThenRefusesAtOnce) {
     request.set_uses_credit(true);
     return call_node(coordinator, request, Payload::make_size_only(content, kMaxChunkSize));
   };
-  for (; credit_kib >= 1024; credit_kib -= 1024)
-    ASSERT_EQ(offer_chunk().value().body.credit_kib(), credit_kib - 1024);
+  while (credit_kib >= 1024) {
+    // A coordinator that is no holder sends seven copies instead of six.
+    const uint32_t old_kib = std::exchange(credit_kib, offer_chunk().value().body.credit_kib());
+    ASSERT_GE(old_kib - credit_kib, 1024);
+    ASSERT_LE(old_kib - credit_kib, 1024 * 7 / 6 + 1);
+  }
   const TimePoint start_time = world.get_time();
   EXPECT_EQ(get_outcome_name(offer_chunk()), "busy");
   EXPECT_LT(world.get_time() - start_time, 100ms);
@@ -100,6 +102,23 @@ TEST_F(NodeTest, SlowDelegatedCopiesLeaveThePoolToOthers) {
   }
   world.run_for(25s);
   EXPECT_LE(holders[0]->get_node()->get_status().replication.pool_used_bytes, 5 * kMaxChunkSize);
+}
+
+TEST_F(NodeTest, OnlyPeersReserveTheUplinkOfANodeWithoutATrafficLimit) {
+  EXPECT_EQ(get_outcome_name(call_node(*holders[0], wire::ReserveUplinkRequest())),
+            "permission_denied");
+  Process peer(world, world.add_host(), holders[1]->identity.key_pair.public_key, std::nullopt);
+  const auto reserve_uplink = [&] {
+    wire::ReserveUplinkRequest request;
+    request.set_address(address.to_bytes());
+    return world.run_task(
+        call_rpc(peer.transport, get_destination(*holders[0]->get_record()), request));
+  };
+  EXPECT_TRUE(reserve_uplink());
+  holders[0]->options.is_metered = true;
+  holders[0]->start_node();
+  world.run_for(1min);
+  EXPECT_EQ(get_outcome_name(reserve_uplink()), "unavailable");
 }
 
 TEST_F(NodeTest, TheCoordinatorSendsACopyAgainAfterAFailedForward) {
@@ -179,57 +198,6 @@ class DelegationTest : public NodeTest {
 
   std::vector<ChunkAddress> addresses;
 };
-
-TEST(ForwardWindow, CopiesThatAClientWaitsForGoFirst) {
-  VirtualLoop loop;
-  node::ForwardWindow window(loop, {.byte_count = 1, .critical_byte_count = 2});
-  const auto start_copy = [&](bool is_critical) {
-    auto task = window.acquire_bytes(1, [=] { return is_critical; });
-    task.start();
-    return task;
-  };
-  std::array copies{start_copy(false), start_copy(false), start_copy(true), start_copy(true)};
-  const auto list_started_copies = [&] {
-    loop.run_for(1ms);
-    return std::vector{copies[1].is_done(), copies[2].is_done(), copies[3].is_done()};
-  };
-  EXPECT_EQ(list_started_copies(), (std::vector{false, true, false}));
-  copies[0] = {};
-  EXPECT_EQ(list_started_copies(), (std::vector{false, true, true}));
-}
-
-TEST(ForwardLinks, TheWindowGrowsOnlyWhileItsForwardsAreStalled) {
-  VirtualLoop loop;
-  node::ForwardLinks links(loop, 0);
-  node::ForwardWindow& window = links.get_window();
-  const uint64_t initial_capacity = window.get_capacity().byte_count;
-  const auto stalled = loop.run_task(window.acquire_bytes(initial_capacity, [] { return false; }));
-  auto waiter = window.acquire_bytes(kMaxChunkSize, [] { return false; });
-  waiter.start();
-  for (int second = 0; second < 3; ++second) {
-    links.record_sent_bytes(0);
-    loop.run_for(1s);
-  }
-  EXPECT_TRUE(waiter.is_done());
-  links.record_sent_bytes(500 * kKiB);
-  EXPECT_LE(window.get_capacity().critical_byte_count, initial_capacity);
-}
-
-TEST(ForwardLinks, SlowFlowsFillAFastUplink) {
-  constexpr uint64_t kFlowRate = 300'000;
-  constexpr uint64_t kUplinkRate = 12'500'000;
-  VirtualLoop loop;
-  node::ForwardLinks links(loop, 0);
-  uint64_t sent_bytes = 0;
-  for (int second = 0; second < 20; ++second) {
-    sent_bytes += std::min<uint64_t>(
-        links.get_window().get_capacity().critical_byte_count / kMaxChunkSize * kFlowRate,
-        kUplinkRate);
-    loop.run_for(1s);
-    links.record_sent_bytes(sent_bytes);
-  }
-  EXPECT_EQ(links.get_send_rate(), kUplinkRate);
-}
 
 TEST_F(DelegationTest, OtherHoldersSendTheWaitingCopiesAndNoneIsSentTwice) {
   store_chunks();

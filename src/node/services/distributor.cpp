@@ -13,8 +13,7 @@ constexpr Duration kReceiptLifetime = 10s;
 void Distributor::start_forwarding(const Key& key, wire::StoreChunkRequest request,
                                    std::shared_ptr<block_transfer::PartialChunk> chunk) {
   if (scope_.get_task_count() >= kMaxDistributionCount) return;
-  // Every client calls its last chunks urgent, so under overload they queue like the others.
-  if (chunk->get_verified_payload() && context_.forward_links.get_window().has_critical_waiter())
+  if (chunk->get_verified_payload() && !context_.has_room_for_urgent_chunk())
     request.clear_is_urgent();
   request.clear_should_forward();
   request.clear_allows_transit();
@@ -22,9 +21,14 @@ void Distributor::start_forwarding(const Key& key, wire::StoreChunkRequest reque
   request.clear_offset();
   request.clear_uses_credit();
   request.clear_ticket();
+  request.clear_fair_share_rank();
   distributions_[key] = std::make_shared<Distribution>(context_, forwarder_, key.first,
                                                        std::move(request), std::move(chunk));
   scope_.spawn(run_distribution(key, distributions_[key]));
+}
+
+void Distributor::mark_as_stored(const Key& key) {
+  if (has_distribution(key)) distributions_.at(key)->mark_as_stored();
 }
 
 Task<Result<wire::CollectReceiptsResponse>> Distributor::collect_receipts(Key key,

@@ -5,15 +5,10 @@
 #include "common/core/scope_exit.hpp"
 
 namespace larkspur::node {
-namespace {
 
-constexpr auto kIsCritical = [](const auto* waiter) { return waiter->is_critical(); };
-
-}  // namespace
-
-Task<ForwardWindow::Permit> ForwardWindow::acquire_bytes(uint64_t byte_count,
-                                                         std::function<bool()> is_critical) {
-  Waiter waiter{byte_count, std::move(is_critical), Condition(loop_)};
+Task<ForwardWindow::Permit> ForwardWindow::acquire_bytes(
+    uint64_t byte_count, std::function<CopyPriority()> get_priority) {
+  Waiter waiter{byte_count, std::move(get_priority), Condition(loop_)};
   waiters_.push_back(&waiter);
   const ScopeExit dequeue([&] { waiters_.remove(&waiter); });
   serve_waiters();
@@ -26,27 +21,26 @@ void ForwardWindow::set_capacity(Capacity capacity) {
   serve_waiters();
 }
 
-bool ForwardWindow::has_critical_waiter() const {
-  return std::ranges::any_of(waiters_, kIsCritical);
+bool ForwardWindow::is_full() const {
+  return std::ranges::any_of(waiters_, [](const Waiter* waiter) {
+    return waiter->get_priority().copy_class != CopyClass::kEarly;
+  });
 }
 
 void ForwardWindow::serve_waiters() {
   while (!waiters_.empty()) {
-    const auto critical = std::ranges::find_if(waiters_, kIsCritical);
-    const bool is_critical = critical != waiters_.end();
-    const auto entry = is_critical ? critical : waiters_.begin();
+    const auto entry = std::ranges::min_element(
+        waiters_, {}, [](const Waiter* waiter) { return waiter->get_priority(); });
     Waiter& waiter = **entry;
-    if (used_bytes_ + waiter.byte_count >
-        (is_critical ? capacity_.critical_byte_count : capacity_.byte_count)) {
-      return;
-    }
+    if (used_bytes_ + waiter.byte_count > get_capacity(waiter.get_priority().copy_class)) return;
     waiters_.erase(entry);
     used_bytes_ += waiter.byte_count;
     waiter.permit = Permit(this, [byte_count = waiter.byte_count](ForwardWindow* window) {
       window->used_bytes_ -= byte_count;
-      window->serve_waiters();
+      window->on_change_();
     });
     waiter.granted.notify_all();
+    on_change_();
   }
 }
 

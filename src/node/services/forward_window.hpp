@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <list>
 #include <memory>
@@ -9,40 +10,58 @@
 
 namespace larkspur::node {
 
-// Bounds the bytes of a node's running forwards. A critical copy is one that a client waits for: it
-// passes the others, and has a larger capacity. The window must outlive its permits and waiters.
+enum class CopyClass : uint8_t {
+  kCritical,  // The client waits for its receipt.
+  kRegular,   // The chunk has its majority, or another node coordinates it.
+  kEarly,     // It would share the uplink with its chunk's critical copies.
+};
+
+struct CopyPriority {
+  auto operator<=>(const CopyPriority&) const = default;
+
+  CopyClass copy_class = CopyClass::kRegular;
+  TimePoint due_time{};
+};
+
+// Bounds the bytes of a node's running forwards, and starts the waiting ones in the order of their
+// CopyPriority. It must outlive its permits and waiters.
 class ForwardWindow {
  public:
-  struct Capacity {
-    uint64_t byte_count;
-    uint64_t critical_byte_count = byte_count;
-  };
+  // By CopyClass, in descending order. A copy starts if it and all running ones fit its class.
+  using Capacity = std::array<uint64_t, 3>;
   // Returns its bytes when destroyed.
   using Permit = std::shared_ptr<const void>;
 
-  ForwardWindow(EventLoop& loop, Capacity capacity) : loop_(loop), capacity_(capacity) {}
+  // `on_change` is called when the used bytes have changed.
+  ForwardWindow(
+      EventLoop& loop, Capacity capacity, std::function<void()> on_change = [] {})
+      : loop_(loop), capacity_(capacity), on_change_(std::move(on_change)) {}
 
-  // `is_critical` is called whenever bytes become free.
-  Task<Permit> acquire_bytes(uint64_t byte_count, std::function<bool()> is_critical);
+  // `get_priority` is called whenever a waiter could start.
+  Task<Permit> acquire_bytes(uint64_t byte_count, std::function<CopyPriority()> get_priority);
+  // Starts the waiters that fit. Call it when a priority has risen.
+  void serve_waiters();
 
   void set_capacity(Capacity capacity);
-  const Capacity& get_capacity() const { return capacity_; }
+  uint64_t get_capacity(CopyClass copy_class) const {
+    return capacity_.at(std::to_underlying(copy_class));
+  }
   uint64_t get_used_bytes() const { return used_bytes_; }
   size_t get_waiter_count() const { return waiters_.size(); }
-  bool has_critical_waiter() const;
+  // Returns whether a copy waits that is not early.
+  bool is_full() const;
 
  private:
   struct Waiter {
     uint64_t byte_count;
-    std::function<bool()> is_critical;
+    std::function<CopyPriority()> get_priority;
     Condition granted;
     Permit permit{};
   };
 
-  void serve_waiters();
-
   EventLoop& loop_;
   Capacity capacity_;
+  std::function<void()> on_change_;
   uint64_t used_bytes_ = 0;
   std::list<Waiter*> waiters_;
 };

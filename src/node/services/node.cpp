@@ -16,9 +16,13 @@ struct Node::Components {
         router(network_context, identity, state_store, server, options.routing),
         replicator(router.get_context(), router, chunk_store, state_store, server,
                    options.replication),
-        forward_links(network_context.loop, options.uplink_bytes_per_second),
-        context{router.get_context(), identity,   router,        replicator,
-                chunk_store,          statistics, forward_links, options.is_metered},
+        uplink(network_context.loop, options.uplink_bytes_per_second,
+               {[&transport = network_context.transport] {
+                  return transport.get_statistics().sent_payload_bytes;
+                },
+                std::bind_front(&Replicator::set_spare_uplink_bytes, &replicator)}),
+        context{router.get_context(), identity,   router, replicator,
+                chunk_store,          statistics, uplink, options.is_metered},
         inspection_service(
             router.get_context(), router, replicator.get_store(), state_store,
             [this] { return replicator.get_price(); }, options.uplink_bytes_per_second,
@@ -33,7 +37,7 @@ struct Node::Components {
   Router router;
   Replicator replicator;
   ChunkServiceStatistics statistics;
-  node::ForwardLinks forward_links;
+  node::Uplink uplink;
   node::ServiceContext context;
   node::Attester attester{context};
   node::AttestationService attestation_service{context, attester, server};

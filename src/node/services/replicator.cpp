@@ -202,26 +202,27 @@ Amount Replicator::get_price() const {
 }
 
 Task<Result<Amount>> Replicator::write_chunk(ChunkAddress address, wire::Signed proof,
-                                             IncomingRequest& request, PayloadListener listener,
-                                             bool is_hedge) {
+                                             IncomingRequest& request, WriteOptions options) {
   if (!should_hold(address)) {
     co_return make_error(ErrorCode::kWrongGroup, "the node is not a holder of address {}",
                          address.to_hex());
   }
-  const auto on_verified = [&](Payload payload) {
-    if (listener) return listener(std::move(payload));
-    components_->hinted_handoff.add_received_chunk(address, request.peer_key,
-                                                   is_section_peer(request.peer_key));
-  };
-  co_return co_await components_->access.receive_chunk(
-      address, std::move(proof), request,
-      listener ? PayloadClass::kCoordinatorWrite : PayloadClass::kReplicaWrite, on_verified,
-      is_hedge);
+  const auto payload_class =
+      options.listener ? PayloadClass::kCoordinatorWrite : PayloadClass::kReplicaWrite;
+  if (!options.listener) {
+    options.listener = [&](const Payload& /*payload*/) {
+      components_->hinted_handoff.add_received_chunk(address, request.peer_key,
+                                                     is_section_peer(request.peer_key));
+    };
+  }
+  co_return co_await components_->access.receive_chunk(address, std::move(proof), request,
+                                                       payload_class, std::move(options));
 }
 
-Task<Result<Payload>> Replicator::receive_transit_chunk(ChunkAddress address, wire::Signed proof,
-                                                        IncomingRequest& request) {
-  return components_->access.receive_transit_chunk(address, std::move(proof), request);
+Task<Result<>> Replicator::receive_transit_chunk(ChunkAddress address, wire::Signed proof,
+                                                 IncomingRequest& request, WriteOptions options) {
+  return components_->access.receive_transit_chunk(address, std::move(proof), request,
+                                                   std::move(options));
 }
 
 Task<Result<StoredChunk>> Replicator::read_for_proof(ChunkAddress address, PublicKey peer,
@@ -242,8 +243,8 @@ Task<Result<StoredChunk>> Replicator::read_for_proof(ChunkAddress address, Publi
   co_return chunk;
 }
 
-Task<Result<StoredChunk>> Replicator::read_for_forward(ChunkAddress address, PublicKey peer) {
-  return components_->access.read_in_class(address, peer, PayloadClass::kForwardRead, 0);
+Task<Result<StoredChunk>> Replicator::read_for_forward(ChunkAddress address) {
+  return components_->access.read_in_class(address, {}, PayloadClass::kForward, 0);
 }
 
 void Replicator::cancel_offer(const ChunkAddress& address, const PublicKey& sender_key) {
@@ -254,12 +255,17 @@ void Replicator::set_position_count(size_t position_count) {
   components_->bands.set_band_count(position_count);
 }
 
-void Replicator::set_send_rate(uint64_t bytes_per_second) {
-  components_->pool.set_send_rate(bytes_per_second);
+void Replicator::set_spare_uplink_bytes(uint64_t byte_count) {
+  const size_t forward_count = components_->context.get_parameters().get_copy_count() - 1;
+  components_->pool.set_upload_limit(byte_count / std::max<size_t>(forward_count, 1));
 }
 
-bool Replicator::has_waiting_upload() const {
-  return components_->pool.has_waiter(PayloadClass::kCoordinatorWrite);
+bool Replicator::is_pool_loaded() const {
+  return components_->pool.get_used_bytes() > PayloadPool::kCapacity / 3;
+}
+
+bool Replicator::is_pool_full() const {
+  return components_->pool.count_free_memory(PayloadClass::kForward) < 2 * kMaxChunkSize;
 }
 
 uint64_t Replicator::get_upload_credit() const {

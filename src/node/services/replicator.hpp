@@ -10,6 +10,7 @@
 #include "common/rpc/rpc.hpp"
 #include "node/membership/membership.hpp"
 #include "node/replication/replication_status.hpp"
+#include "node/replication/write_options.hpp"
 
 namespace larkspur {
 
@@ -35,8 +36,7 @@ struct Placement {
 // of wire/replication.proto.
 class Replicator {
  public:
-  // Receives the verified payload while it is being written, so that a coordinator can forward it.
-  using PayloadListener = std::function<void(Payload)>;
+  using WriteOptions = replication::WriteOptions;
 
   // Starts from the loop. The arguments outlive this object, and the loop must not run the
   // listeners of `membership` or the handlers of `server` after its destruction.
@@ -64,36 +64,37 @@ class Replicator {
 
   // Verifies `proof`, admits, reads and verifies the payload of `request`, and returns the paid
   // price once the chunk is durable. If an intact copy is stored already, or arrives by another
-  // transfer meanwhile, the payload is not read and `listener` is not called. Fails with
+  // transfer meanwhile, the payload is not read and the listener is not called. Fails with
   // kWrongGroup unless should_hold(address), or with kInvalidProof, kHashMismatch, kBusy,
   // kDiskFull, kIoError or kTimeout. Every copy of the listener's Payload keeps its share of the
   // pool. A write with a listener never takes the share of writes without one, so coordinators
-  // cannot deadlock. With `is_hedge` it does not wait for another transfer.
+  // cannot deadlock.
   Task<Result<Amount>> write_chunk(ChunkAddress address, wire::Signed proof,
-                                   IncomingRequest& request, PayloadListener listener = {},
-                                   bool is_hedge = false);
+                                   IncomingRequest& request, WriteOptions options = {});
 
-  // The same for a coordinator that is no holder: returns the verified payload, and stores nothing.
-  Task<Result<Payload>> receive_transit_chunk(ChunkAddress address, wire::Signed proof,
-                                              IncomingRequest& request);
+  // The same for a coordinator that is no holder: calls the listener, and stores nothing.
+  Task<Result<>> receive_transit_chunk(ChunkAddress address, wire::Signed proof,
+                                       IncomingRequest& request, WriteOptions options);
   bool has_waiting_reader() const;
   // See ChunkAccess::read_for_proof.
   Task<Result<StoredChunk>> read_for_proof(ChunkAddress address, PublicKey peer,
                                            bool skips_verification = false);
-  // The same for a copy that this node sends in place of the chunk's coordinator.
-  Task<Result<StoredChunk>> read_for_forward(ChunkAddress address, PublicKey peer);
+  // The same for a copy of a new chunk.
+  Task<Result<StoredChunk>> read_for_forward(ChunkAddress address);
   // Cancels the offer that follows the write_chunk of `sender_key`, because all holders have the
   // chunk.
   void cancel_offer(const ChunkAddress& address, const PublicKey& sender_key);
 
   // Returns how many bytes of write_chunk with a listener the uplink and the pool have room for.
   uint64_t get_upload_credit() const;
-  // Returns whether such a write waits for a share of the pool.
-  bool has_waiting_upload() const;
+  // Returns whether the pool's memory, and not only the uplink, would refuse such a write.
+  bool is_pool_full() const;
+  // Returns whether payloads take a large part of that memory.
+  bool is_pool_loaded() const;
   // Replaces ReplicationOptions::position_count.
   void set_position_count(size_t position_count);
-  // See PayloadPool::set_send_rate.
-  void set_send_rate(uint64_t bytes_per_second);
+  // Sets how many more bytes of copies the uplink could send soon, which bounds the credit.
+  void set_spare_uplink_bytes(uint64_t byte_count);
   // Leaves a chunk that this node has forwarded to repair, which sends it to the holders that are
   // not among `receiver_ids`. Call it after each write_chunk that has called its listener.
   Task<> complete_forwarding(ChunkAddress address, std::vector<NodeId> receiver_ids);

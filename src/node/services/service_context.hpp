@@ -3,9 +3,9 @@
 #include "common/rpc/error_class.hpp"
 #include "common/rpc/network_context.hpp"
 #include "node/membership/membership.hpp"
-#include "node/services/forward_links.hpp"
 #include "node/services/node_status.hpp"
 #include "node/services/replicator.hpp"
+#include "node/services/uplink.hpp"
 
 namespace larkspur::node {
 
@@ -16,7 +16,7 @@ struct ServiceContext : NetworkContext {
   Replicator& replicator;
   const ChunkStore& store;
   ChunkServiceStatistics& statistics;
-  ForwardLinks& forward_links;
+  Uplink& uplink;
   bool is_metered = false;  // See NodeOptions.
 
   // Succeeds if this node may coordinate a chunk of whose group it is no member.
@@ -37,11 +37,17 @@ struct ServiceContext : NetworkContext {
     return receiver.is_relayed() && membership.get_own_record()->is_relayed();
   }
 
+  // An urgent chunk occupies the pools of all members at once, at its client's pace. Every client
+  // calls its last chunks urgent, so on a loaded node they queue like the others.
+  bool has_room_for_urgent_chunk() const {
+    return !uplink.get_window().is_full() && !replicator.is_pool_loaded();
+  }
+
   // Sets the fields by which a client chooses its coordinators.
   void advertise_credit(auto& message) const {
     message.set_credit_kib(static_cast<uint32_t>(replicator.get_upload_credit() / kKiB));
     if (is_metered) return;
-    message.set_send_rate_kib_per_s(static_cast<uint32_t>(forward_links.get_send_rate() / kKiB));
+    message.set_send_rate_kib_per_s(static_cast<uint32_t>(uplink.get_send_rate() / kKiB));
   }
 
   // A slow answer is not reported, because this node's own uplink may have caused it.

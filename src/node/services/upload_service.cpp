@@ -22,7 +22,6 @@ UploadService::UploadService(ServiceContext context, Attester& attester, RpcServ
       attester_(attester),
       distributor_(context, server),
       assembler_(context.loop) {
-  context_.replicator.set_send_rate(context_.forward_links.get_send_rate());
   server.add_method(this, &UploadService::store_chunk);
   server.add_method(this, &UploadService::collect_receipts);
   server.add_method(this, &UploadService::confirm_chunk);
@@ -46,7 +45,9 @@ Task<Result<wire::StoreChunkResponse>> UploadService::store_chunk(
   if (auto attestation = attester_.sign_receipt(query, *price)) {
     *response.mutable_attestation() = *std::move(attestation);
   }
-  response.set_spare_forward_count(context_.forward_links.count_spare_forwards());
+  // For coordinators of release 0.4.0, which do not call ReserveUplink.
+  if (!context_.is_metered)
+    response.set_spare_forward_count(context_.uplink.count_spare_forwards());
   const Placement placement = context_.replicator.get_placement(query.address);
   response.set_needs_confirmation(
       std::ranges::any_of(placement.members, [&](const RecordPtr& member) {
@@ -59,8 +60,8 @@ Task<Result<std::optional<Amount>>> UploadService::receive_payload(
     Distributor::Key key, const wire::StoreChunkRequest& request, IncomingRequest& incoming) {
   if (request.chunk_size() == 0) co_return co_await write_chunk(key, request, incoming, nullptr);
   // Forwarding while receiving occupies the members' pools for as long as the client sends.
-  const bool is_cut_through = request.should_forward() && request.is_urgent() &&
-                              !context_.forward_links.get_window().has_critical_waiter();
+  const bool is_cut_through =
+      request.should_forward() && request.is_urgent() && context_.has_room_for_urgent_chunk();
   ChunkAssembler::Callbacks callbacks{
       .write_chunk =
           [=, this](IncomingRequest& whole_chunk, ChunkPtr chunk) {
@@ -81,27 +82,30 @@ Task<Result<Amount>> UploadService::write_chunk(Distributor::Key key,
                                                 ChunkPtr arriving_chunk) {
   Replicator& replicator = context_.replicator;
   const ChunkAddress& address = key.first;
-  Replicator::PayloadListener listener;
+  Replicator::WriteOptions options;
   if (request.uses_credit() && replicator.get_upload_credit() < incoming.payload_size)
     co_return make_busy_error("the node's credit is spent");
   if (request.should_forward()) {
     CO_RETURN_IF_ERROR(check_forwarding(context_.membership));
-    listener = [&](Payload payload) {
+    // A client of release 0.4.0 states no rank, and takes its turn like the latest one that did.
+    if (request.has_fair_share_rank()) latest_rank_ = request.fair_share_rank();
+    options.rank = latest_rank_;
+    options.listener = [&](Payload payload) {
       if (arriving_chunk) return arriving_chunk->set_verified_payload(std::move(payload));
       distributor_.start_forwarding(key, request,
                                     std::make_shared<PartialChunk>(context_.loop, payload));
     };
   }
-  if (!listener || !request.allows_transit() || replicator.should_hold(address)) {
+  if (!options.listener || !request.allows_transit() || replicator.should_hold(address)) {
     // A wait for the transfer of an interrupted client would look like a stall to its successor.
-    const bool is_hedge = request.is_urgent() || assembler_.has_idle_assembly(address);
-    co_return co_await replicator.write_chunk(address, request.proof(), incoming, listener,
-                                              is_hedge);
+    options.is_hedge = request.is_urgent() || assembler_.has_idle_assembly(address);
+    const auto price = co_await replicator.write_chunk(address, request.proof(), incoming, options);
+    if (price) distributor_.mark_as_stored(key);
+    co_return price;
   }
   CO_RETURN_IF_ERROR(context_.check_section_coordination(address));
-  CO_ASSIGN_OR_RETURN(Payload payload, co_await replicator.receive_transit_chunk(
-                                           address, request.proof(), incoming));
-  listener(std::move(payload));
+  CO_RETURN_IF_ERROR(
+      co_await replicator.receive_transit_chunk(address, request.proof(), incoming, options));
   co_return kTransitPrice;
 }
 
@@ -118,6 +122,7 @@ Task<Result<wire::CollectReceiptsResponse>> UploadService::collect_receipts(
     CO_ASSIGN_OR_RETURN(*forward.mutable_proof(), parse_message<wire::Signed>(chunk.proof));
     distributor_.start_forwarding(key, std::move(forward),
                                   std::make_shared<PartialChunk>(context_.loop, chunk.payload));
+    distributor_.mark_as_stored(key);
   }
   co_return co_await distributor_.collect_receipts(key, request.wait_ms() * 1ms);
 }

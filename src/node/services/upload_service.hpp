@@ -33,6 +33,7 @@ class UploadService {
   Attester& attester_;
   Distributor distributor_;
   ChunkAssembler assembler_;
+  size_t latest_rank_ = 0;
 };
 
 }  // namespace larkspur::node
