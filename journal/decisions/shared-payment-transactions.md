@@ -33,9 +33,11 @@ One run each, on the same machine:
 | `single-chunks`: 7,200 requests of one chunk | 6,515; p99 388 ms. The census was in a phase without visits |
 | `beyond-memory`: the file's cached pages are dropped every 100 ms, without a census | 4,471; p99 756 ms. This models a large table, whose tree would be deeper |
 | `peak` on PostgreSQL with a synchronous standby, all on the 8 cores, and a million payments | **1,301**; p99 1,677 ms. The old ledger was not measured there |
-| `outage`: 500 uploads, and a ledger that is killed for a minute | **not measured**. The first run reached its time limit. In a second one, on overloaded cores, the restarted ledger paid nothing for 80 s |
+| `outage`: 500 uploads, and a ledger that is killed for a minute | **not measured at 3,600 a second**. The first run reached its time limit. In a second one, on overloaded cores, the restarted ledger paid nothing for 80 s |
 
-Before its first census, a ledger pays only after it has exchanged the network file with a node, and the modelled nodes of both `outage` runs lacked that method. They now have it.
+Before its first census, a ledger pays only after it has exchanged the network file with a node, and the modelled nodes of those two runs lacked that method. They now have it.
+A third run, at 1,000 a second on overloaded cores, paid 1,003 in the third second after the restart and 1,160 a second on average from then on, each chunk once.
+It never had five consecutive seconds above 95% of the rate, so the benchmark reported no recovery time.
 The second run also shows a weakness: payments that wait for the first census count as load, so that census pauses for them.
 
 ## What each step gained
