@@ -27,13 +27,16 @@ FallbackTransport::FallbackTransport(const NetworkContext& context)
 
 Task<Result<CallResult>> FallbackTransport::call(Destination destination, MethodId method,
                                                  Message request, CallOptions options) {
-  const RecordPtr target = destination.record;
-  if (!target || is_connected(target->key)) {
-    if (target) relays_.offer_node(target);
-    co_return co_await context_.transport.call(std::move(destination), method, std::move(request),
-                                               options);
+  if (destination.record) {
+    if (!is_connected(destination.record->key))
+      return call_unconnected({std::move(destination), method, std::move(request), options});
+    relays_.offer_node(destination.record);
   }
-  RelayedCall call{std::move(destination), method, std::move(request), options};
+  return context_.transport.call(std::move(destination), method, std::move(request), options);
+}
+
+Task<Result<CallResult>> FallbackTransport::call_unconnected(RelayedCall call) {
+  const RecordPtr target = call.destination.record;
   if (!find_known_relay(target->key)) {
     const TimePoint start_time = context_.loop.get_time();
     auto attempt = call_directly(call);

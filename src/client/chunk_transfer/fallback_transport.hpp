@@ -30,6 +30,7 @@ class FallbackTransport final : public ForwardingTransport {
     TimePoint expiry_time;
   };
 
+  Task<Result<CallResult>> call_unconnected(RelayedCall call);
   // Both return nothing once a relay is known to reach the target.
   Task<std::optional<Result<CallResult>>> call_directly(const RelayedCall& call);
   Task<std::optional<Result<CallResult>>> wait_for_stalled_dial(RecordPtr target);

@@ -32,9 +32,16 @@ RelayingTransport::RelayingTransport(const NetworkContext& context, ClientStatis
 
 Task<Result<CallResult>> RelayingTransport::call(Destination destination, MethodId method,
                                                  Message request, CallOptions options) {
+  // Most calls take this path, whose coroutine frame is a fraction of the other's.
+  if (!destination.record || get_dial_budget() > kControlDialBudget)
+    return send_directly(std::move(destination), method, std::move(request), options);
+  return call_with_scarce_dials(
+      {{std::move(destination), method, std::move(request), options}, {}});
+}
+
+Task<Result<CallResult>> RelayingTransport::call_with_scarce_dials(Call call) {
   EventLoop& loop = context_.loop;
-  Call call{{std::move(destination), method, std::move(request), options},
-            loop.get_time() + options.timeout};
+  call.deadline = loop.get_time() + call.options.timeout;
   for (int attempt = 0; attempt < kMaxAttemptCount && should_relay(call); ++attempt) {
     const RecordPtr& target = call.destination.record;
     Delivery delivery = co_await run_with_timeout(
@@ -56,7 +63,9 @@ Task<Result<CallResult>> RelayingTransport::call(Destination destination, Method
       co_return error;
     }
   }
-  co_return co_await send_directly(std::move(call));
+  call.options.timeout = call.deadline - loop.get_time();
+  co_return co_await send_directly(std::move(call.destination), call.method,
+                                   std::move(call.request), call.options);
 }
 
 bool RelayingTransport::should_relay(const Call& call) {
@@ -102,13 +111,14 @@ Task<Delivery> RelayingTransport::send_through(RecordPtr relay, const Call& call
   co_return delivery;
 }
 
-Task<Result<CallResult>> RelayingTransport::send_directly(Call call) {
-  call.options.timeout = call.deadline - context_.loop.get_time();
-  auto result = co_await context_.transport.call(call.destination, call.method,
-                                                 std::move(call.request), call.options);
-  if (result && call.destination.record) {
+Task<Result<CallResult>> RelayingTransport::send_directly(Destination destination, MethodId method,
+                                                          Message request, CallOptions options) {
+  const RecordPtr record = destination.record;
+  auto result =
+      co_await context_.transport.call(std::move(destination), method, std::move(request), options);
+  if (result && record) {
     routes_.erase(result->peer_key);
-    relays_.offer_node(call.destination.record);
+    relays_.offer_node(record);
   }
   co_return result;
 }

@@ -30,11 +30,13 @@ class RelayingTransport final : public ForwardingTransport {
     TimePoint time;
   };
 
+  Task<Result<CallResult>> call_with_scarce_dials(Call call);
   bool should_relay(const Call& call);
   Task<Delivery> relay_transfer(const Call& call);
   Task<Delivery> relay_control_call(const Call& call);
   Task<Delivery> send_through(RecordPtr relay, const Call& call);
-  Task<Result<CallResult>> send_directly(Call call);
+  Task<Result<CallResult>> send_directly(Destination destination, MethodId method, Message request,
+                                         CallOptions options);
   const Route* find_route(const PublicKey& target) const;
   void set_route(const PublicKey& target, RecordPtr relay);
 

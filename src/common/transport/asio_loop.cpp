@@ -19,6 +19,7 @@
 #include "common/core/timer_queue.hpp"
 #include "common/platform/process.hpp"
 #include "common/platform/socket.hpp"
+#include "common/transport/timer_tick.hpp"
 
 namespace larkspur {
 namespace {
@@ -29,6 +30,7 @@ namespace asio = boost::asio;
 constexpr uint64_t kImmediateTimerBit = uint64_t{1} << 31;
 // Callbacks that keep scheduling each other must not starve the sockets.
 constexpr size_t kMaxImmediateBatchSize = 256;
+constexpr Duration kMinRoundedDelay = 25 * transport::kTimerTick;
 constexpr Duration kMinPollDuration = 200us;
 constexpr Duration kMaxPollDuration = 1s;
 constexpr size_t kHostLookupThreadCount = 4;
@@ -112,7 +114,11 @@ UnixTime AsioLoop::get_unix_time() const {
 }
 
 TimerId AsioLoop::schedule_timer(Duration delay, Callback callback) {
-  if (delay > 0s) return state_->delayed_timers.add_timer(get_time() + delay, std::move(callback));
+  if (delay > 0s) {
+    const TimePoint time = get_time() + delay;
+    return state_->delayed_timers.add_timer(
+        delay >= kMinRoundedDelay ? transport::round_up_to_tick(time) : time, std::move(callback));
+  }
   const TimerId id = state_->immediate_timers.add_timer({}, std::move(callback));
   return TimerId{std::to_underlying(id) | kImmediateTimerBit};
 }

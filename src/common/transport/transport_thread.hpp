@@ -1,10 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
-#include <map>
 #include <mutex>
-#include <set>
 #include <thread>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
 
 #include "common/transport/tls_transport.hpp"
 
@@ -37,30 +39,32 @@ class TransportThread {
 
   explicit TransportThread(AsioLoop& caller_loop) : caller_loop_(caller_loop) {}
 
-  // Calls `start` on the thread, and awaits its Task there.
-  Task<Result<CallResult>> run_on_thread(std::function<Task<Result<CallResult>>()> start);
+  Task<Result<CallResult>> run_on_thread(PendingCallPointer pending);
 
   // These run on the thread.
   void run_loop();
-  Task<> run_call(PendingCallPointer pending, Task<Result<CallResult>> call);
-  Task<Result<CallResult>> run_punch(HolePunch punch);
-  void publish_connection_state(std::set<PublicKey>* keys, const PublicKey& key, bool is_connected);
+  Task<> run_call(PendingCallPointer pending);
+  void deliver_results();
+  void publish_connection_state(std::unordered_set<PublicKey>* keys, const PublicKey& key,
+                                bool is_connected);
   void publish_counters();
 
   AsioLoop& caller_loop_;
   uint64_t next_call_id_ = 0;
 
   mutable std::mutex published_mutex_;
-  std::set<PublicKey> published_connected_keys_;
-  std::set<PublicKey> published_punched_keys_;
+  std::unordered_set<PublicKey> published_connected_keys_;
+  std::unordered_set<PublicKey> published_punched_keys_;
   TransportStatistics published_statistics_;
-  double published_dial_budget_ = 1;
+  std::atomic<double> published_dial_budget_ = 1;
 
   // Only the thread uses these, except to post to the loop.
   AsioLoop loop_;
   NetworkParameters parameters_;
   std::unique_ptr<TlsTransport> transport_;
-  std::map<uint64_t, Task<>> running_calls_;
+  std::unordered_map<uint64_t, Task<>> running_calls_;
+  std::vector<PendingCallPointer> finished_calls_;
+  Timer delivery_timer_{loop_};
   bool is_stopped_ = false;
 
   std::jthread thread_;
