@@ -1,6 +1,8 @@
 #include "common/platform/socket.hpp"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include "common/platform/socket_options.hpp"
 
@@ -23,6 +25,22 @@ TEST(SendWindowTest, OnlyAcknowledgedBytesPermitLargeWrites) {
   EXPECT_EQ(compute_limit(true, 0), 65'536);
   EXPECT_EQ(compute_limit(false, 1'000'000), 50'000);
   EXPECT_EQ(compute_limit(true, 1'000'000), 200'000);
+}
+
+TEST(SocketTest, TheTimeoutOutlastsSeveralKeepalivesOnlyWhileIdle) {
+  const Socket socket = create_socket(AF_INET);
+  const auto get_option = [&](int name) {
+    int value = 0;
+    socklen_t size = sizeof(value);
+    getsockopt(socket, IPPROTO_TCP, name, &value, &size);
+    return value;
+  };
+  enter_keepalive_mode(socket, 220);
+  EXPECT_GT(get_option(TCP_USER_TIMEOUT) / 1000,
+            get_option(TCP_KEEPIDLE) + (3 * get_option(TCP_KEEPINTVL)));
+  leave_keepalive_mode(socket);
+  EXPECT_EQ(get_option(TCP_USER_TIMEOUT), kAcknowledgementTimeoutSeconds * 1000);
+  close_socket(socket);
 }
 
 }  // namespace

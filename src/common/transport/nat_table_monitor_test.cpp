@@ -3,7 +3,10 @@
 #include <linux/filter.h>
 #include <sys/socket.h>
 
+#include <list>
+
 #include "common/transport/socket.hpp"
+#include "common/transport/threaded_transport.hpp"
 #include "common/transport/transport_fixture.hpp"
 #include "testing/support/known_bug.hpp"
 
@@ -109,6 +112,31 @@ TEST_F(NatBackoffTest, ANodeWithDefaultLimitsBacksOffUntilItFitsASmallTable) {
                      {.timeout = kTestTimeout, .use_fresh_connection = true}),
                 succeeds());
   }
+}
+
+TEST_F(NatBackoffTest, AClientWithDefaultLimitsBacksOffWhenItsDialsStall) {
+  const auto client =
+      create_threaded_transport(
+          loop, {.key_pair = generate_key_pair(), .limits = TransportLimits::make_for_client()})
+          .value();
+  const auto echo = [&](bool is_fresh) {
+    return client->call(sibling.destination, kEcho, {},
+                        {.timeout = kTestTimeout, .use_fresh_connection = is_fresh});
+  };
+  for (int count = 0; count < 600; ++count) ASSERT_THAT(loop.run_task(echo(count > 0)), succeeds());
+  EXPECT_GT(client->get_dial_budget(), 0.9);
+
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_all};
+  setsockopt(find_listening_socket(sibling), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter));
+  std::list<Task<Result<CallResult>>> stalled_calls;
+  while (client->get_dial_budget() > 0.5) {
+    ASSERT_LT(stalled_calls.size(), 100);
+    stalled_calls.emplace_back(echo(true)).start();
+    ASSERT_THAT(loop.run_task(echo(false)), succeeds());
+    run_for(100ms);
+  }
+  EXPECT_THAT(loop.run_task(echo(false)), succeeds());
 }
 
 }  // namespace
