@@ -23,3 +23,19 @@ The detector evaluates dials in the order of their starts, 3 s later. Counting e
 Its threshold is half of the dials instead of a fifth, because a quarter of the nodes may be unreachable at once.
 
 The price is that an explicit value permits fewer replacements: 7.8 instead of 12.5 a second with 2,000 entries, beside 750 open connections instead of 512.
+
+No run at full size has used these limits yet. Their expected gain is the one that `--nat-entries 200000` had there. The back-off is tested with real sockets whose SYNs are dropped, but not behind a real router.
+
+## Does a kept connection stay fast?
+
+Plain Reno sockets through the shaper, on one machine, with a round trip of 80 ms and 0.3% loss. Each figure is the mean of 100 transfers of 1 MiB, with a standard error of 0.1 s.
+
+| Connection | Seconds |
+|---|---|
+| Kept, and always busy | 2.6 |
+| Kept, and idle for 2 s before each transfer | 2.9 |
+| The same without slow start after idle | 2.3 |
+| New, with its TCP handshake but without TLS | 1.4 |
+
+Slow start after idle costs a tenth to a fifth, and Linux has no socket option for it. It is the smaller effect: a kept connection has left slow start for good, so on a lossy path a new one is twice as fast.
+The default budget therefore permits a new connection for each chunk of a gigabit. The socket buffers and watermarks stayed as they were, since such a flow has only about 50 kB in flight.
