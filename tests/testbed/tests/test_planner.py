@@ -32,7 +32,7 @@ def plan_scenario(name, *overrides, hosts=ONE_MACHINE):
 @pytest.mark.parametrize("path", SCENARIO_FILES, ids=lambda path: path.stem)
 def test_every_scenario_plans_only_operations_that_exist(path, hosts):
     scenario = load_scenario(path)
-    if path.stem in ("full-scale", "quarter-scale"):
+    if path.stem in ("full-scale", "home-links", "quarter-scale"):
         hosts = create_hosts(600)
     plan = create_plan(scenario, hosts)
     classes = {"ledger": Ledger, "network": Firewall, "holders": HolderFaults}
