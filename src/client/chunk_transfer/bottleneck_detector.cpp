@@ -9,13 +9,16 @@ namespace {
 
 constexpr Duration kRecentTimeConstant = 3s;
 constexpr Duration kMaxTimerDelay = 20ms;
+// With fewer chunks in all stages, the processor is keeping up with its input.
+constexpr double kMinBacklogCount = 4;
 
 Bottleneck classify_sample(const BottleneckDetector::Sample& sample) {
   const auto count = [&](Stage stage) { return sample.occupancy.at(static_cast<size_t>(stage)); };
   const double total_count = std::reduce(sample.occupancy.begin(), sample.occupancy.end());
   const double cipher_count = count(Stage::kEncryption) + count(Stage::kDecryption);
   if (sample.is_at_rate_limit) return Bottleneck::kBwlimit;
-  if (sample.timer_delay > kMaxTimerDelay || cipher_count > total_count / 2)
+  if (total_count >= kMinBacklogCount &&
+      (sample.timer_delay > kMaxTimerDelay || cipher_count > total_count / 2))
     return Bottleneck::kCpu;
   if (count(Stage::kOutput) > total_count / 2) return Bottleneck::kOutput;
   if (sample.is_link_full) return Bottleneck::kLink;

@@ -87,8 +87,7 @@ Task<Result<Payload>> ChunkDownload::run(Semaphore::Permit lead) {
   }
   stage = stages.start_stage(Stage::kQueue);
   // Retries pass the queue, so that an outage ends within one retry budget.
-  Task<Semaphore::Permit> acquisition =
-      is_retry_ ? window_.acquire_slot(true) : entry_.acquire_slot();
+  Task<Semaphore::Permit> acquisition = is_retry_ ? window_.acquire_slot() : entry_.acquire_slot();
   const Semaphore::Permit slot = co_await acquisition;
   lead = {};
   // Wrong bytes from several sources blame none, so the next transfer takes whole payloads.

@@ -56,7 +56,7 @@ Task<> ChunkSender::QueueEntry::wait_for_quote_turn() {
 
 Task<> ChunkSender::QueueEntry::wait_for_payment_turn() {
   if (!lead_ && is_last_of_oldest_job()) lead_ = sender_.window_.overcommit_lead();
-  if (!lead_) lead_ = co_await sender_.window_.acquire_lead(false, [this] { return job_rank_; });
+  if (!lead_) lead_ = co_await sender_.window_.acquire_lead([this] { return job_rank_; });
   quote_turn_ = {};
 }
 

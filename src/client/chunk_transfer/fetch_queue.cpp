@@ -66,10 +66,10 @@ FetchQueue::FetchQueue(EventLoop& loop, TransferWindow& window, const QueueProbe
       probe_(probe),
       reserve_flows_(loop, kMaxReserveFlowCount),
       leads_(
-          loop, [&window] { return window.acquire_lead(true); },
+          loop, [&window] { return window.acquire_lead(); },
           [](const Priority& /*priority*/) { return std::nullopt; }),
       slots_(
-          loop, [&window] { return window.acquire_slot(true); },
+          loop, [&window] { return window.acquire_slot(); },
           std::bind_front(&FetchQueue::try_acquire_reserve_flow, this)) {}
 
 std::optional<Semaphore::Permit> FetchQueue::try_acquire_reserve_flow(const Priority& priority) {

@@ -10,10 +10,7 @@ namespace {
 
 // One transfer sends while the other waits for a round trip.
 constexpr double kMinLimit = 2;
-// The first flows are a guess, which may misuse the link for this share of the chunks.
-constexpr double kMinInitialLimit = 8;
-constexpr double kMaxInitialLimit = 32;
-constexpr double kInitialShare = 1.0 / 32;
+constexpr double kInitialLimit = 8;
 constexpr Duration kInitialDuration = 500ms;
 constexpr Duration kTargetDelay = 30ms;
 // The bounds of the limit's change per chunk moved.
@@ -59,6 +56,7 @@ constexpr int kStageGain = 2;
 constexpr Duration kLeadDuration = 3s;
 constexpr int kLeadRoundTripCount = 3;
 constexpr size_t kMinLeadCount = 16;
+constexpr size_t kInitialLeadCount = 32;
 constexpr size_t kMinQuoteCount = 64;
 // A slow link keeps more seconds in memory, so that a few stalled groups cannot idle it.
 constexpr uint64_t kMinMemoryBytes = 96 * kMiB;
@@ -100,17 +98,7 @@ Duration estimate_flow_rtt(Duration path_rtt) {
 }  // namespace
 
 LinkController::LinkController(Limits limits)
-    : limits_(limits),
-      initial_limit_(kMinInitialLimit),
-      delay_limit_(kMinInitialLimit),
-      probe_limit_(kMinInitialLimit) {}
-
-void LinkController::set_expected_chunk_count(uint64_t chunk_count) {
-  if (active_duration_ > 0s) return;
-  initial_limit_ = std::clamp(kInitialShare * static_cast<double>(chunk_count), initial_limit_,
-                              kMaxInitialLimit);
-  delay_limit_ = probe_limit_ = initial_limit_;
-}
+    : limits_(limits), delay_limit_(kInitialLimit), probe_limit_(kInitialLimit) {}
 
 void LinkController::add_sample(const Sample& sample) {
   latest_ = sample;
@@ -235,8 +223,8 @@ double LinkController::compute_rate_limit() const {
   const double limit =
       std::max({kMinLimit + std::min(clean_count, kManyFlowCount + clean_count / kLossyFlowFactor),
                 std::min(probe_limit_, get_peak_rate() * to_seconds(kMaxTransferDuration)),
-                active_duration_ < kInitialDuration ? initial_limit_ : 0});
-  return std::min(limit, std::max(static_cast<double>(limits_.max_flow_count), kMinInitialLimit));
+                active_duration_ < kInitialDuration ? kInitialLimit : 0});
+  return std::min(limit, std::max(static_cast<double>(limits_.max_flow_count), kInitialLimit));
 }
 
 Duration LinkController::get_response_duration() const {
@@ -280,8 +268,7 @@ size_t LinkController::get_lead_window() const {
   const size_t count = count_chunks(std::max(kLeadDuration + kLeadRoundTripCount * latest_.path_rtt,
                                              kStageGain * latest_.payment_duration));
   // Until the rate is known, the flows may multiply within one payment.
-  return std::max(count,
-                  has_steady_rate() ? kMinLeadCount : static_cast<size_t>(4 * initial_limit_));
+  return std::max(count, has_steady_rate() ? kMinLeadCount : kInitialLeadCount);
 }
 
 size_t LinkController::get_flow_window() const {
@@ -292,7 +279,7 @@ size_t LinkController::get_extra_flow_limit() const {
   if (is_link_full()) return 0;
   // The rate of an underused link says nothing about the flows that it can carry.
   if (is_link_underused() || active_duration_ < kInitialDuration)
-    return std::max(2 * get_flow_window(), static_cast<size_t>(kMinInitialLimit));
+    return std::max(2 * get_flow_window(), static_cast<size_t>(kInitialLimit));
   return std::min(get_flow_window() * 3 / 2, static_cast<size_t>(compute_rate_limit()));
 }
 

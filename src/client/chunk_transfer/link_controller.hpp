@@ -41,8 +41,6 @@ class LinkController {
 
   explicit LinkController(Limits limits);
 
-  // A long transfer starts with more flows. It has no effect once bytes have moved.
-  void set_expected_chunk_count(uint64_t chunk_count);
   void add_sample(const Sample& sample);
 
   // The windows, in the order in which a chunk enters them. `base_bytes` is what the chunks may
@@ -94,7 +92,6 @@ class LinkController {
 
   Limits limits_;
   Sample latest_{};
-  double initial_limit_;
   double delay_limit_;
   double probe_limit_;
   bool is_starting_ = true;

@@ -55,11 +55,6 @@ TransferWindow::TransferWindow(const NetworkContext& context, const ClientOption
 }
 
 Semaphore::Permit TransferWindow::announce_chunks(std::optional<uint64_t> remaining_chunk_count) {
-  // More first flows would make an upload pay for minutes of a slow link in advance.
-  if (remaining_chunk_count && direction_ == Direction::kDownload) {
-    controller_.set_expected_chunk_count(*remaining_chunk_count);
-    resize_windows();
-  }
   return *announced_chunks_.try_acquire(
       remaining_chunk_count.value_or(std::numeric_limits<uint32_t>::max()));
 }
@@ -70,15 +65,13 @@ Task<Semaphore::Permit> TransferWindow::acquire_memory(uint64_t byte_count) {
   return memory_.acquire(byte_count);
 }
 
-Task<Semaphore::Permit> TransferWindow::acquire_lead(bool is_preferred, RankFunction get_rank) {
+Task<Semaphore::Permit> TransferWindow::acquire_lead(RankFunction get_rank) {
   if (lead_.get_used_count() > get_limit()) request_probes();
-  return is_preferred ? lead_.acquire() : lead_gate_.acquire_permit(std::move(get_rank));
+  return lead_gate_.acquire_permit(std::move(get_rank));
 }
 
-Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_preferred, RankFunction get_rank) {
-  Task<Semaphore::Permit> acquisition =
-      is_preferred ? slots_.acquire() : slot_gate_.acquire_permit(std::move(get_rank));
-  Semaphore::Permit slot = co_await acquisition;
+Task<Semaphore::Permit> TransferWindow::acquire_slot() {
+  Semaphore::Permit slot = co_await slots_.acquire();
   slot_acquired_.notify_all();
   co_return slot;
 }
@@ -126,10 +119,6 @@ std::optional<Bottleneck> TransferWindow::get_present_bottleneck() const {
 TransferReport TransferWindow::make_report() const {
   return {detector_.get_overall_bottleneck().value_or(Bottleneck::kNodes),
           stages_.compute_percentiles()};
-}
-
-size_t TransferWindow::get_waiter_count() const {
-  return slots_.get_waiter_count() + slot_gate_.get_waiter_count();
 }
 
 uint64_t TransferWindow::get_base_memory() const {

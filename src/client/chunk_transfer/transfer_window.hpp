@@ -30,13 +30,11 @@ class TransferWindow {
     return quote_gate_.acquire_permit(std::move(get_rank));
   }
   // The lead is the chunks that the link will take within seconds. A chunk is paid or looked up
-  // under this permit, and releases it once it has a slot. A preferred chunk passes the others,
-  // which follow in the order of `get_rank`.
-  Task<Semaphore::Permit> acquire_lead(bool is_preferred = false, RankFunction get_rank = {});
+  // under this permit, and releases it once it has a slot. Lower ranks go first.
+  Task<Semaphore::Permit> acquire_lead(RankFunction get_rank = {});
   // For a chunk that returns to the lead because its transfer has failed.
   Semaphore::Permit overcommit_lead() { return lead_.overcommit_unit(); }
-  // Retries are preferred, so that an outage ends within one retry budget.
-  Task<Semaphore::Permit> acquire_slot(bool is_preferred, RankFunction get_rank = {});
+  Task<Semaphore::Permit> acquire_slot();
   // Returns a permit for a further flow of a running transfer, or null if other chunks need the
   // link.
   std::shared_ptr<const void> try_acquire_extra_flow();
@@ -80,7 +78,7 @@ class TransferWindow {
   TransferReport make_report() const;
 
  private:
-  size_t get_waiter_count() const;
+  size_t get_waiter_count() const { return slots_.get_waiter_count(); }
   uint64_t get_base_memory() const;
   bool is_at_rate_limit() const;
   // Returns whether the link lacks chunks because those that wait for receipts fill the memory.
@@ -102,10 +100,8 @@ class TransferWindow {
   Semaphore quote_turns_{loop_, 0};
   Semaphore lead_{loop_, 0};
   Semaphore slots_{loop_, 0};
-  // Of the chunks that are not preferred, these let one at a time wait for each window.
   RankedGate quote_gate_{loop_, quote_turns_};
   RankedGate lead_gate_{loop_, lead_};
-  RankedGate slot_gate_{loop_, slots_};
   Semaphore extra_flows_;
   Condition slot_acquired_{loop_};
   StageTimes stages_{loop_};

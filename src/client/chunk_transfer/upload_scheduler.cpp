@@ -138,7 +138,7 @@ Task<> UploadScheduler::dispatch_chunks() {
       co_await changed_.wait_for(kRetryInterval);
       continue;
     }
-    Semaphore::Permit slot = co_await window_.acquire_slot(true);
+    Semaphore::Permit slot = co_await window_.acquire_slot();
     const std::optional<Assignment> assignment = find_assignment();
     if (!assignment) continue;
     Waiter& waiter = *assignment->section->waiters.extract(assignment->rank).mapped();
