@@ -10,7 +10,7 @@ namespace {
 
 constexpr uint64_t kMaxResidentBytes = 64 * kMiB;
 // For the buffers that no permit covers, and for the growth between two updates.
-constexpr uint64_t kMarginBytes = 5 * kMiB;
+constexpr uint64_t kMarginBytes = 9 * kMiB;
 constexpr size_t kArenaResidentLimit = 32 * kMiB;
 constexpr Duration kUpdateInterval = 50ms;
 

@@ -52,6 +52,10 @@ static_assert(std::transform_reduce(kClassLimits.begin(), kClassLimits.end(), ui
 
 // Only classes within their guarantee may use this much, so they take back what others borrowed.
 constexpr uint64_t kGrowthReserveBytes = kMaxChunkSize;
+// Of kCoordinatorWrite and kForward together. Each copy also occupies its connections' buffers.
+constexpr uint64_t kMaxUploadBytes = 20 * kMiB;
+constexpr size_t kArrivalIndex = std::to_underlying(PayloadClass::kCoordinatorWrite);
+constexpr size_t kForwardIndex = std::to_underlying(PayloadClass::kForward);
 
 // Covers the request's own state, and bounds the number of permits for tiny payloads.
 constexpr uint64_t kMinChargedBytes = 32 * kKiB;
@@ -206,7 +210,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
 
   void finish_arrival(Permit& permit) {
     Demand demand = permit.demand;
-    demand.class_index = std::to_underlying(PayloadClass::kForward);
+    demand.class_index = kForwardIndex;
     add_bytes(demand);
     return_bytes(permit, demand.byte_count);
     permit.demand = demand;
@@ -223,7 +227,13 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
   }
 
   uint64_t count_free_memory(size_t class_index) const {
-    const uint64_t limit = compute_memory_limit(class_index) + classes_[class_index].extra_bytes;
+    uint64_t limit = compute_memory_limit(class_index) + classes_[class_index].extra_bytes;
+    if (class_index == kArrivalIndex || class_index == kForwardIndex) {
+      const uint64_t other_bytes = classes_[kArrivalIndex + kForwardIndex - class_index].used_bytes;
+      // Stalled arrivals must not stop the forwards.
+      limit = std::min(limit, std::max(kMaxUploadBytes - std::min(kMaxUploadBytes, other_bytes),
+                                       kClassLimits[class_index].reserved_bytes));
+    }
     return limit - std::min(limit, classes_[class_index].used_bytes);
   }
 
@@ -251,15 +261,24 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
   };
 
   bool has_room(const Demand& demand) const {
+    return demand.byte_count <= count_free_bytes(demand.class_index) || is_second_client(demand);
+  }
+
+  // See ClassLimits::serves_clients.
+  bool is_second_client(const Demand& demand) const {
     const ClassUsage& usage = classes_[demand.class_index];
-    return (kClassLimits[demand.class_index].serves_clients && usage.peer_bytes.size() == 1 &&
-            !usage.peer_bytes.contains(demand.peer) &&
-            demand.byte_count <= compute_throughput_limit(demand.class_index)) ||
-           demand.byte_count <= count_free_bytes(demand.class_index);
+    // Arrived chunks leave their class, so the exception would repeat without bound.
+    if (demand.class_index == kArrivalIndex &&
+        (demand.byte_count > upload_limit_ ||
+         classes_[kForwardIndex].used_bytes >= kClassLimits[kForwardIndex].guaranteed_bytes)) {
+      return false;
+    }
+    return kClassLimits[demand.class_index].serves_clients && usage.peer_bytes.size() == 1 &&
+           !usage.peer_bytes.contains(demand.peer);
   }
 
   uint64_t compute_throughput_limit(size_t class_index) const {
-    if (class_index == std::to_underlying(PayloadClass::kCoordinatorWrite)) return upload_limit_;
+    if (class_index == kArrivalIndex) return upload_limit_;
     const ClassUsage& usage = classes_[class_index];
     const ClassLimits& limits = kClassLimits[class_index];
     const TimePoint now = loop_.get_time();

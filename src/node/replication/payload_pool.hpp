@@ -35,7 +35,7 @@ class PayloadPool {
 
  public:
   static constexpr uint64_t kCapacity = 39 * kMiB;
-  static constexpr uint64_t kMinCapacity = 27 * kMiB;
+  static constexpr uint64_t kMinCapacity = 22 * kMiB;
   // A node inherits chunks in proportion to its bands, and one fetch carries a few Mbit/s.
   static constexpr uint64_t kRepairBytesPerBand = 768 * kKiB;
   static constexpr Duration kMaxWait = 2s;

@@ -128,6 +128,15 @@ TEST_F(PayloadPoolTest, TheUploadLimitCountsOnlyArrivingChunks) {
   EXPECT_FALSE(pool.try_acquire(PayloadClass::kCoordinatorWrite, {{1}}, kMiB));
 }
 
+TEST_F(PayloadPoolTest, ChunksThatArriveBesideOneClientStayWithinTheCapacity) {
+  auto permits = fill_class(PayloadClass::kCoordinatorWrite);
+  while (auto permit = pool.try_acquire(PayloadClass::kCoordinatorWrite, {{1}}, kMiB)) {
+    pool.finish_arrival(*permit);
+    permits.push_back(permit);
+    ASSERT_LE(pool.get_used_bytes(), PayloadPool::kCapacity);
+  }
+}
+
 TEST_F(PayloadPoolTest, AFloodingPeerGetsNoMoreThanOthers) {
   std::array<int, 4> transfer_counts{};
   TaskScope tasks(loop);

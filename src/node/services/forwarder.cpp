@@ -25,7 +25,9 @@ constexpr size_t kAwaitedFlowCount = 4;
 // dials, which only a steady load repays, and their ranges cost CPU, which limits a LAN.
 bool needs_several_flows(const ServiceContext& context, const block_transfer::PartialChunk& chunk) {
   Uplink& uplink = context.uplink;
-  return chunk.get_size() > kMaxChunkSize / 2 && uplink.get_send_rate() >= kFewFlowsRate &&
+  // No permit covers the buffers of further connections, so they need free memory.
+  return !context.replicator.is_pool_full() && chunk.get_size() > kMaxChunkSize / 2 &&
+         uplink.get_send_rate() >= kFewFlowsRate &&
          uplink.get_window().get_used_bytes() > kIdleWindowSize &&
          uplink.get_min_duration() >= kMaxLanCopyDuration &&
          context.transport.get_dial_budget() >= block_transfer::FlowTable::kAmpleDialBudget;
