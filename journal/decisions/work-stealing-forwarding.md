@@ -60,4 +60,42 @@ Not kept:
 - **The gigabit upload did not gain from the first version**: 40 and 48%. Its client was short of memory, and therefore marked 92% of the copies as urgent. Those hold four members' pools at the client's pace,
   and 28% of them got `busy`. With more memory, the last third of the file was still urgent, and the rate fell from 650 to 250 Mbit/s when that began. A loaded coordinator now ignores the mark.
 - **The pool's exception for a second client** would have admitted without bound, because a chunk now leaves its class on arrival. It applies only while the backlog has room.
-- **A chunk's forwarding did not get shorter under load.** The median of 0.9 s had been that of forwarding during the transfer. A copy over four kept Reno flows still takes 2.3 s, and a dsl coordinator needs 6 s for its majority.
+- **A chunk's forwarding did not get shorter under load.** The earlier median of 1.0 s was mostly that of forwarding during the transfer. A copy over four kept Reno flows still takes 2.3 s, and a dsl coordinator needs 6 s for its majority.
+- **The first fix of that exception was not enough.** It still ignored memory, and `test_busy_node_stays_within_its_memory` failed with 66.6 MiB. The table below has the steps.
+
+## Memory
+
+The largest node of that test, in MiB, on overloaded cores. The bound is 64.
+
+| Version | Runs |
+|---|---|
+| The earlier forwarding | 61.4 |
+| The new one | 66.6 |
+| Uploads take at most 20 MiB, the margin is 9 MiB instead of 5, and the pool's minimum 22 instead of 27 | 64.4, 67.4, 66.2 |
+| The 20 MiB, and the exception only while under 2 MiB are being forwarded | 67.3, 63.6, 66.6 |
+| That, with the margin and the minimum; with one flow for each copy; with both | 62.8; 63.0; 59.8 |
+| **That, with the margin and the minimum, and several flows only while the pool has room** | 58.4, 60.4, 60.7 |
+
+## Real processes
+
+One valid run each on one machine, with Reno and an MTU of 1,500, except that `overload` has its own settings. **All preceded the changes of the last section**, which leave a busy node up to 5 MiB less.
+These shares count saved chunks. Repair made under 1% of the copies in the two saturation runs. No node exceeded 59 MiB.
+
+| Run | Version | 0.4.0 | Result |
+|---|---|---|---|
+| `saturation-mixed` | W = 5 s + 3 MiB, Q = 14 s + 12 MiB, four flows | 55% | 65% |
+| `saturation-mixed`, with the client of 0.4.0 | W = 4 s + 4 MiB, Q = 20 s, three flows | 55% | **72%**. The median relayed fiber node was 70% busy. The upload of 5 MiB took 37 s, against a fair 4 |
+| `saturation-6x`, without its failures | the final W and Q | 60% | **78%**. The upload of 5 MiB took 65 s, against a fair 32. Jain's index was 0.76, as before. A restore of 48 MiB took 18 s under the load, and 8 s before it |
+| `gigabit-150`, with an early version of the new client | as the first row | 40%; 51% in the middle | 44%; **78%** in the middle. The last 8% of the bytes took 21 s. Forwarding took 2.5 s at the median, and 12 s at p99 |
+| `overload` | Q = 12 MiB; the final 10 MiB | passes | **`P5.goodput` fails, with 77; 75% of the peak.** All other checks pass |
+
+Simulated with half of the nodes undialable and seed 2, on which nothing was tuned: `saturation-6x-half` went from 51 to 65%, and `saturation-mixed-half` from 41 to 62%.
+Dialable uplinks are then over 90% busy, since only they reach relayed holders.
+
+## What stands in the way
+
+- **`overload`.** Goodput is about 100 Mbit/s, where 0.4.0 had 93 to 100. But when the surge begins, the time to a majority jumps: 15 s save 72 Mbit/s, and the next 15 s save 133. That makes a peak of 122, against a worst window of 91.
+  A shorter queue did not lower the peak. The next things to try are a window of 3 MiB + 3 s on slow uplinks, and no overshoot for critical copies. The simulator passes with 83%, so it cannot decide this.
+- **Fairness.** A client of 2 Mbit/s has few offers waiting, so the room mostly appears at nodes where only a fast client waits. It gets 0.8 Mbit/s of a fair 1.3. A node could keep part of its credit for low ranks.
+- **A small upload** waits for critical copies that share a slow uplink with about six other flows, in each of its successive steps.
+- **A node whose relays have all died** is active again after 7 to 23 s in the new scenario `dead-relays`: 16 nodes, two seeds, unchanged code. So that does not reproduce the 160 s of one node at full size.
