@@ -24,6 +24,9 @@ Its threshold is half of the dials instead of a fifth, because a quarter of the 
 
 The price is that an explicit value permits fewer replacements: 7.8 instead of 12.5 a second with 2,000 entries, beside 750 open connections instead of 512.
 
+With `--nat-entries 2000`, one dilated run of `gigabit-300` with 1,000 MiB had at most 773 descriptors open, filled the link in both directions once it had started, and returned the right bytes.
+Three of the upload's 16 progress lines named `router`. That run was too short to use up the budget for long.
+
 No run at full size has used these limits yet. Their expected gain is the one that `--nat-entries 200000` had there. The back-off is tested with real sockets whose SYNs are dropped, but not behind a real router.
 
 ## Does a kept connection stay fast?

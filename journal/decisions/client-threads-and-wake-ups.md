@@ -3,7 +3,7 @@
 ## Problem
 
 With seven copies on loopback, the goals are 870 MiB/s for `put` and 2,900 for `get`, against 423 and 1,357. At 10 Gbit/s no thread may take over 1.2 CPU s/GiB, and the client's main loop took 3.2 to 3.9 in the test bed.
-The daemon had one TLS thread. **The goals for loopback are missed, and so is the main loop's in `put`.** All figures are from one virtual machine.
+The daemon had one TLS thread. **The goals for loopback are missed, and so is the main loop's.** All figures are from one virtual machine.
 
 ## Where the time goes
 
@@ -50,7 +50,7 @@ Timers of at least 50 ms, and the results of payload calls that took at least 10
 | Before | 6.1; 1.09 | 18.4; 6.8 | 359; 690 |
 | With both changes | 4.7; 1.00 | 18.5; 6.7 | 341; 683 |
 
-I did not measure the two apart. The total is unchanged, so the work has moved to the TLS threads. Dilation [overstates these times](time-dilation.md), but not fourfold. The link of 10 Gbit/s was not run.
+I did not measure the two apart. The total is unchanged, so the work has moved to the TLS threads. Dilation [overstates these times](time-dilation.md), but not fourfold. One run on 300 nodes with both changes had 3.7 and 1.7. The link of 10 Gbit/s was not run.
 
 Two costs remain that grow with the window: 16 calls for each chunk, and a check of each chunk in transfer every 100 ms. Larger blocks on fast flows, and one check for all chunks, are the next steps.
 
