@@ -33,7 +33,7 @@ One case needed care. If the shared database goes back, a follower could replay 
 So each replay of a follower sets the database's term to 0, which ends the writer's term (`FollowerHidesNoRollback*`).
 
 A writer with a dead database kept its term through heartbeats, which was harmless while the others could write in it. It now commits an empty transaction every 2 s if the network has
-several endpoints, and ends its term if that fails. A timeout would not do, since a payout holds the queue for minutes. So a disk that stalls without an error causes no takeover.
+several endpoints, and ends its term if that fails. A timeout on that commit would not do, since a payout holds the queue for minutes. A stalled disk is instead found by [a sync of the SQLite file's directory](../measurements/review-one-writer.md).
 
 ## When to take over
 

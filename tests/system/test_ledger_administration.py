@@ -134,12 +134,13 @@ def test_status(network):
     network.start_ledgers()
     network.add_nodes(NODE_COUNT)
     _, upload = put_new_file(network.create_client("client", BALANCE))
+    # The forecast needs a payment in the last 8 epochs, and the first audit can end later.
+    assert network.run_command("status")["days_until_full"] is not None
     wait_until(lambda: network.run_command("status")["sampled_chunk_count"], 60, "an audit ends")
     status = network.run_command("status")
     assert status["reachable_node_count"] == NODE_COUNT
     assert status["payment_count"] == upload["paid_chunk_count"]
     assert 5 * (5 << 20) <= status["stored_bytes"] < status["capacity_bytes"]
-    assert status["days_until_full"] is not None
     assert status["missing_share"] == 0
 
     command = build_command("larkspur-ledger", "status", "--metrics")

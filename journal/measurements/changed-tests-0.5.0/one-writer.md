@@ -15,3 +15,19 @@ The old promise was that all processes on one database serve at once. The new on
 | `AlertTest.ProcessesOnOneDatabaseShareTheAlerts` | It requested each census from the process that the second one had replaced | `StandbyOnTheDatabaseRepeatsNoAlert`: the same checks beside a standby, and no further alert after its takeover |
 | The expected failure `test_accounts_model_finds_one_writer` | The bug is fixed | `LatePreemption/ModelTest`, with its seed 3901 |
 | `LedgerNetwork.start_ledgers` of the harness | It waited until every process answered `invitations` | The first process writes, and the others start with `--standby` on its database |
+
+## Checked by an independent tester (a model)
+
+| Test | Result |
+|---|---|
+| `RecoversInTimeOnSlowLinks` | **Was weaker.** The 29 added seeds hid that seed 9952 missed the guard, which is a change of a failing test's seeds. The seed also no longer fixes the links' delays, since the clients draw from the same generator. See the next table |
+| `TwoPayersRacingDuringTakeoverPayOnce` | As strict about money. It allows the answers to report fewer charges than were made, which an answer that the takeover cuts off needs |
+| `SecondHistoryTest.*` | As strict for processes of this version. No test has a second history from a released process on a shared database that goes back, so the changelog's step to upgrade all processes together matters |
+| The others | As strict |
+
+The tester changed these two, which still need a check by somebody else:
+
+| Test | Why it was wrong | Replacement |
+|---|---|---|
+| `RecoversInTimeOnSlowLinks` | Its slow links depended on the draws of one seed | Each of the 30 seeds recovers with a round trip of 1.2 s on every link, within the same limits |
+| `test_status` | `days_until_full` is null once the last payment is 8 epochs old, here 8 s. The test read it after an audit that may take 60 s | The same assertion, directly after the upload |

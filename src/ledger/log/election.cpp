@@ -100,6 +100,14 @@ Task<Result<LogSummary>> Elector::win_term() {
     CO_RETURN_IF_ERROR(co_await confirm_hosts(poll));
   if (members.empty() && !context_.options.is_standby)
     co_return co_await create_first_set(std::move(poll));
+  // Promises to a standby that cannot start its term would keep the others from taking over.
+  if (context_.options.is_standby) {
+    const Result<> check = co_await check_replay_loses_nothing(context_, poll.newest);
+    if (!check && check.error().code == ErrorCode::kAlreadyExists) {
+      set_state(WriterState::kNoQuorum);
+      co_return std::unexpected(check.error());
+    }
+  }
   CO_RETURN_IF_ERROR(yield_to_other_writer(poll.votes));
   const Goal is_quorum = [&](const Votes& votes) {
     return count_votes(members, votes).is_quorum();
@@ -384,25 +392,47 @@ Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control
   co_return co_await start_term(context_, std::move(source), votes, term, control);
 }
 
-// A replica can promise, restart with an old disk, and be admitted in an earlier term before the
-// others have promised. The second round excludes that.
+// Each promise beyond the goal starts another confirmation, so that no single replica delays it.
 Task<Result<Elector::Votes>> Elector::collect_promises(ReplicaSet targets, Term term, Goal goal,
                                                        bool waits_for_all) {
   requested_term_ = std::max(requested_term_, term);
   const Goal is_decided = [&](const Votes& votes) { return !waits_for_all && goal(votes); };
-  const Votes promises = co_await run_round(
-      std::move(targets), term, [](const Vote&, bool is_granted) { return is_granted; },
-      is_decided);
-  if (!goal(promises))
+  Round round{term, [](const Vote&, bool is_granted) { return is_granted; }, targets.size(),
+              Condition(context_.loop)};
+  std::vector<Votes> confirmations;
+  TaskScope calls(context_.loop);
+  for (const Replica& replica : targets) calls.spawn(request_vote(replica, round));
+  // The loser of an election must not wait for a silent replica, since its callers wait too.
+  const size_t min_count = waits_for_all ? 0 : get_majority(control_.replicas.size());
+  while (round.pending_count > 0 && !is_decided(round.votes) &&
+         round.votes.size() + round.pending_count >= min_count)
+    co_await round.answered.wait();
+  if (!goal(round.votes))
     co_return make_error(ErrorCode::kUnavailable, "too few replicas have promised term {}", term);
   preemption_deadline_ = {};
-  const Voters incarnations = list_incarnations(promises);
+  for (size_t started_count = 0, promise_count = 0;; co_await round.answered.wait()) {
+    if (const auto found = std::ranges::find_if(confirmations, goal); found != confirmations.end())
+      co_return std::move(*found);
+    if (std::exchange(promise_count, round.votes.size()) < round.votes.size()) {
+      calls.spawn(confirm_promises(round, is_decided, confirmations));
+      ++started_count;
+    }
+    if (confirmations.size() == started_count) co_return make_quorum_error();
+  }
+}
+
+// A replica can promise, restart with an old disk, and be admitted in an earlier term before the
+// others have promised. This second round excludes that.
+Task<> Elector::confirm_promises(Round& promises, Goal goal, std::vector<Votes>& confirmations) {
+  const Voters incarnations = list_incarnations(promises.votes);
   const Filter has_kept_promise = [&](const Vote& vote, bool) {
-    return vote.log.term == term && vote.state.incarnation() == incarnations.at(vote.replica.key);
+    return vote.log.term == promises.term &&
+           vote.state.incarnation() == incarnations.at(vote.replica.key);
   };
-  Votes votes = co_await run_round(list_voters(promises), term, has_kept_promise, is_decided);
-  if (!goal(votes)) co_return make_quorum_error();
-  co_return votes;
+  Votes votes = co_await run_round(list_voters(promises.votes), promises.term, has_kept_promise,
+                                   std::move(goal));
+  confirmations.push_back(std::move(votes));
+  promises.answered.notify_all();
 }
 
 Task<Elector::Votes> Elector::run_round(ReplicaSet targets, Term term, Filter filter, Goal goal,

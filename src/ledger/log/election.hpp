@@ -73,6 +73,8 @@ class Elector {
   // Returns the votes of replicas that have all had the promise of `term` at the same time.
   Task<Result<Votes>> collect_promises(ReplicaSet targets, Term term, Goal goal,
                                        bool waits_for_all);
+  // Asks the voters of `promises` so far again, and adds the result to `confirmations`.
+  Task<> confirm_promises(Round& promises, Goal goal, std::vector<Votes>& confirmations);
   // Sends `term` to `targets`, until all have answered or the votes that pass `filter` meet `goal`.
   // It then waits up to `extra_delay` for the rest.
   Task<Votes> run_round(ReplicaSet targets, Term term, Filter filter, Goal goal,

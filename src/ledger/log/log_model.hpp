@@ -17,6 +17,8 @@ class LogModel {
     kOrdinary,
     // Also sets of one, empty disks beside the old one, and forces with absent replicas.
     kSevere,
+    // The same, and the log must recover in time with a round trip of 1.2 s on every link.
+    kSevereWithSlowRecovery,
     // Also standbys, and nine listed hosts that leave and join the set within seconds. At the end a
     // process must replace the writer within 15 s.
     kAutomatic,
@@ -25,7 +27,8 @@ class LogModel {
   LogModel(uint64_t seed, Mode mode)
       : world_({.seed = seed}),
         has_expiry_(seed % 4 == 0),
-        has_severe_faults_(mode == Mode::kSevere),
+        has_severe_faults_(mode == Mode::kSevere || mode == Mode::kSevereWithSlowRecovery),
+        has_slow_recovery_(mode == Mode::kSevereWithSlowRecovery),
         is_automatic_(mode == Mode::kAutomatic) {
     spdlog::set_level(spdlog::level::err);
     if (!is_automatic_) seed_hosts_.resize(seed % 3 == 0 ? 5 : 3);
@@ -43,9 +46,13 @@ class LogModel {
       apply_fault();
       world_.run_for(1ms * draw(draw(3) == 0 ? (is_automatic_ ? 15000 : 6000) : 200));
     }
+    for (sim::Host& host : world_.get_network().get_hosts()) {
+      if (has_slow_recovery_) host.link.latency = 300ms;
+    }
     return check_recovery();
   }
 
+  bool has_severe_faults() const { return has_severe_faults_; }
   size_t get_confirmed_count() const { return confirmed_.size(); }
   size_t get_term_count() const { return restores_by_term_.size(); }
 
@@ -346,6 +353,7 @@ class LogModel {
   EntryCodec codec_{world_.get_ledger_key_pair().seed};
   bool has_expiry_;
   bool has_severe_faults_;
+  bool has_slow_recovery_;
   bool is_automatic_;
   bool has_anomaly_ = false;  // A stale answer, or two entries at one index.
   sim::LogReplicas replicas_{world_, is_automatic_ ? 9U : 6U};
@@ -372,7 +380,7 @@ inline void run_log_model(uint64_t first_seed, uint64_t seed_count, LogModel::Mo
     LogModel model(seed, mode);
     if (!model.run_faults()) ++loss_count;
     ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed;
-    ASSERT_TRUE(loss_count == 0 || mode == LogModel::Mode::kSevere) << "loss in seed " << seed;
+    ASSERT_TRUE(loss_count == 0 || model.has_severe_faults()) << "loss in seed " << seed;
     confirmed_count += model.get_confirmed_count();
     term_count += model.get_term_count();
   }

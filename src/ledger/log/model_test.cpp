@@ -13,8 +13,7 @@ TEST(LogModelTest, KeepsConfirmedEntriesUnderTakeoversAndSetChanges) {
   run_log_model(0, 30, kAutomatic);
 }
 
-// The first seed has elections over links with a round trip of up to 1.2 s.
-TEST(LogModelTest, RecoversInTimeOnSlowLinks) { run_log_model(9952, 30, kSevere); }
+TEST(LogModelTest, RecoversInTimeOnSlowLinks) { run_log_model(9952, 30, kSevereWithSlowRecovery); }
 
 // Only a slow replica has the first entry of another set.
 TEST(LogModelTest, WaitsForTheReplicaWithTheNewestSet) {

@@ -64,6 +64,22 @@ Task<Result<>> fetch_entries(WriterContext& context, const LogCopy& source,
   co_return {};
 }
 
+// Fails with kAlreadyExists if `source` may continue its entry `common_index` with a restore, and
+// `outbox` with other entries. A restore skips at least kForcedTermStep terms.
+Task<Result<>> check_suffix_is_unconfirmed(WriterContext& context, const LogCopy& outbox,
+                                           const LogCopy& source, Index common_index) {
+  if (common_index >= outbox.log.last.index) co_return {};
+  const auto find_common = [=](LogTable& table) { return table.find_last_entry(common_index); };
+  CO_ASSIGN_OR_RETURN(const LogEntry common,
+                      co_await query_store(context.outbox, LogAccess::kRead, find_common));
+  if (source.log.last.term < common.term + kForcedTermStep) co_return {};
+  co_return make_error(
+      ErrorCode::kAlreadyExists,
+      "the log was restored without entries {} to {} of this database, which may be the only copy "
+      "of confirmed changes; keep a backup of it, and replace it with a backup of the writer",
+      common_index + 1, outbox.log.last.index);
+}
+
 // Refuses the ledger's own entries from now on, and returns the last entry.
 Result<LogEntry> lock_outbox(LogTable& table, Term term) {
   ASSIGN_OR_RETURN(const Term stored_term, table.get_term());
@@ -114,8 +130,7 @@ Result<> replace_suffix(LogTable& table, const OutboxLock& lock, wire::LogPrefix
 }
 
 Task<Result<>> replay_log(WriterContext& context, const LogCopy& source,
-                          const std::vector<Vote>& votes, OutboxLock lock,
-                          spdlog::level::level_enum log_level) {
+                          const std::vector<Vote>& votes, OutboxLock lock, bool is_follower) {
   LogCopy outbox;
   CO_ASSIGN_OR_RETURN(outbox.log, co_await context.summarize_outbox());
   // The replicas that a force has dropped may have confirmed what the replay undoes.
@@ -123,7 +138,9 @@ Task<Result<>> replay_log(WriterContext& context, const LogCopy& source,
       outbox.log.last.term > 0 && outbox.log.control.drop_term < source.log.control.drop_term;
   CO_ASSIGN_OR_RETURN(const Index common_index, co_await compare_copies(context, outbox, source));
   if (common_index == source.log.last.index) co_return {};
-  spdlog::log(log_level,
+  if (is_follower || context.options.is_standby)
+    CO_RETURN_IF_ERROR(co_await check_suffix_is_unconfirmed(context, outbox, source, common_index));
+  spdlog::log(is_follower ? spdlog::level::debug : spdlog::level::warn,
               "the database lacks log entries {} to {}: undoing {} unconfirmed entries, and "
               "replaying from {}",
               common_index + 1, source.log.last.index, outbox.log.last.index - common_index,
@@ -200,6 +217,15 @@ Task<Result<LogCopy>> choose_copy(WriterContext& context, const LogSummary& outb
   co_return copies[1];
 }
 
+Task<Result<>> check_replay_loses_nothing(WriterContext& context, const LogCopy& source) {
+  if (!source.holder || source.log.last.term < kForcedTermStep) co_return {};
+  LogCopy outbox;
+  CO_ASSIGN_OR_RETURN(outbox.log, co_await context.summarize_outbox());
+  CO_ASSIGN_OR_RETURN(const Index common_index, co_await compare_copies(context, outbox, source));
+  if (common_index == source.log.last.index) co_return {};
+  co_return co_await check_suffix_is_unconfirmed(context, outbox, source, common_index);
+}
+
 Task<Result<>> follow_log(WriterContext& context, std::vector<Vote> votes) {
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context.summarize_outbox());
   const LogCopy source = list_newest_copies(context, outbox, votes).front();
@@ -207,7 +233,7 @@ Task<Result<>> follow_log(WriterContext& context, std::vector<Vote> votes) {
   const OutboxLock lock = [term = source.log.last.term](LogTable& table) {
     return lock_follower_outbox(table, term);
   };
-  co_return co_await replay_log(context, source, votes, lock, spdlog::level::debug);
+  co_return co_await replay_log(context, source, votes, lock, /*is_follower=*/true);
 }
 
 Task<Result<LogSummary>> start_term(WriterContext& context, LogCopy source, std::vector<Vote> votes,
@@ -215,7 +241,7 @@ Task<Result<LogSummary>> start_term(WriterContext& context, LogCopy source, std:
   if (source.holder) {
     const OutboxLock lock = [term](LogTable& table) { return lock_outbox(table, term); };
     CO_RETURN_IF_ERROR(co_await query_store(context.outbox, LogAccess::kWrite, lock));
-    CO_RETURN_IF_ERROR(co_await replay_log(context, source, votes, lock, spdlog::level::warn));
+    CO_RETURN_IF_ERROR(co_await replay_log(context, source, votes, lock, /*is_follower=*/false));
   }
   control.nonce = context.random();
   // Times never fall, except here, once both this clock and the replicas' are behind the last one.

@@ -28,6 +28,10 @@ std::vector<LogCopy> list_newest_copies(const WriterContext& context, const LogS
 Task<Result<LogCopy>> choose_copy(WriterContext& context, const LogSummary& outbox,
                                   const std::vector<Vote>& votes);
 
+// Fails with kAlreadyExists if a replay of `source` would undo entries that a restore has lost.
+// The outbox may have their only copy, so neither a follower nor a standby does that.
+Task<Result<>> check_replay_loses_nothing(WriterContext& context, const LogCopy& source);
+
 // Makes the outbox equal to the newest log among `votes`, if that has entries which it lacks. It
 // thus changes nothing in the database of a running writer.
 Task<Result<>> follow_log(WriterContext& context, std::vector<Vote> votes);

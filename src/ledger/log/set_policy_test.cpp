@@ -104,6 +104,25 @@ TEST_F(SetPolicyTest, FlappingHostDelaysNoPayment) {
   expect_no_delay();
 }
 
+TEST_F(SetPolicyTest, MemberThatFreezesDuringChangeDelaysNoPayment) {
+  // Member 0 answers first, so it is in the first quorum of each round.
+  replicas[0].host.link.latency -= 5ms;
+  const auto add_spare_host = [](LogWriter& writer, Replica replica) -> Task<> {
+    EXPECT_TRUE(co_await writer.add_replica(std::move(replica), kTimeout));
+  };
+  for (Duration delay = 0s; delay < 800ms; delay += 40ms) {
+    unlist_spare_hosts();
+    world.run_for(2s);
+    payments.spawn(add_spare_host(first->writer, replicas[8].get_replica()));
+    world.run_for(delay);
+    replicas[0].host.loop.set_paused(true);
+    world.run_for(12s);
+    replicas[0].host.loop.set_paused(false);
+    world.run_for(2s);
+  }
+  expect_no_delay();
+}
+
 TEST_F(SetPolicyTest, OutageOfTheWriterRemovesNoReplica) {
   const Term term = first->writer.get_term();
   payments.cancel_all();

@@ -119,7 +119,97 @@ TEST_P(OwnDatabaseTest, OneOfTwoStandbysTakesOver) {
   EXPECT_TRUE(commit_entry(standby->is_writing() ? *standby : *third));
 }
 
+// A process that is still in its election holds each request for seconds before it refuses.
+TEST_P(OwnDatabaseTest, StandbyThatLosesTheElectionWaitsForNoPausedReplica) {
+  const auto third = start_writer(world.add_host(), {.is_standby = true});
+  replicas[0].host.loop.set_paused(true);
+  for (int index = 0; index < 10; ++index) {
+    first = start_writer(host);
+    world.run_for(20s);
+    ASSERT_TRUE(first->is_writing());
+    first = nullptr;
+    world.run_for(kMaxTakeoverTime + 1s);
+    EXPECT_EQ(std::set({standby->writer.get_state(), third->writer.get_state()}),
+              std::set({WriterState::kFenced, WriterState::kWriting}));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, OwnDatabaseTest, testing::Values(false));
+
+// All replicas and the writer lose their disks, and a backup is served in a term that counts as a
+// restore. The standby's database then has the only copy of a confirmed entry.
+class LastCopyTest : public LogWriterTest {
+ protected:
+  LastCopyTest() {
+    commit_entry();
+    const sim::MemoryLog backup = get_outbox(other_host) = get_outbox(host);
+    standby = start_writer(other_host, {.is_standby = true});
+    confirmed = commit_entry();
+    world.run_for(2s);
+    EXPECT_EQ(has_position(get_outbox(other_host), confirmed), true);
+    other_host.loop.set_paused(true);
+    first = nullptr;
+    for (size_t index = 0; index < replicas.size(); ++index) restart_with_log(index, {});
+    get_outbox(host) = backup;
+    first = start_writer(host);
+    commit_entry();
+    EXPECT_TRUE(has_forced_entry());
+  }
+
+  void resume_standby() {
+    other_host.loop.set_paused(false);
+    world.run_for(1min);
+    EXPECT_EQ(has_position(get_outbox(other_host), confirmed), true);
+  }
+
+  std::unique_ptr<TestWriter> standby;
+  LogPosition confirmed;
+};
+
+TEST_F(LastCopyTest, StandbyKeepsItBesideTheRestoredWriter) {
+  const Term term = first->writer.get_term();
+  resume_standby();
+  EXPECT_EQ(standby->writer.get_state(), WriterState::kNoQuorum);
+  EXPECT_TRUE(commit_entry(*standby).error().message.contains("may be the only copy"));
+  EXPECT_EQ(commit_entry().term, term);
+}
+
+TEST_F(LastCopyTest, StandbyKeepsItAndLetsAnotherTakeOver) {
+  const auto sibling = start_writer(host, {.is_standby = true});
+  first = nullptr;
+  resume_standby();
+  EXPECT_TRUE(commit_entry(*sibling));
+}
+
+TEST_F(LastCopyTest, StandbyKeepsItWithoutAnyWriter) {
+  first = nullptr;
+  world.run_for(10s);
+  resume_standby();
+}
+
+TEST_F(LastCopyTest, FencedProcessKeepsIt) {
+  standby = nullptr;
+  other_host.loop.set_paused(false);
+  cut_links(other_host, {0, 1, 2});
+  standby = start_writer(other_host);
+  world.run_for(30s);
+  cut_links(other_host, {});
+  resume_standby();
+  EXPECT_EQ(standby->writer.get_state(), WriterState::kFenced);
+}
+
+TEST_F(LogWriterTest, StandbyFollowsRestoreThatLacksNoneOfItsEntries) {
+  commit_entry();
+  const auto standby = start_writer(other_host, {.is_standby = true});
+  world.run_for(2s);
+  for (size_t index = 0; index < replicas.size(); ++index) restart_with_log(index, {});
+  world.run_for(30s);
+  const LogPosition confirmed = commit_entry();
+  ASSERT_TRUE(has_forced_entry());
+  first = nullptr;
+  EXPECT_TRUE(commit_entry(*standby));
+  EXPECT_EQ(has_position(get_outbox(other_host), confirmed), true);
+}
 
 TEST_F(LogWriterTest, StandbyCreatesNoFirstSet) {
   first = nullptr;

@@ -4,6 +4,7 @@
 
 #include "common/core/async.hpp"
 #include "ledger/accounting/outbox.hpp"
+#include "ledger/services/disk_probe.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -83,6 +84,8 @@ ReplicatedDatabase::ReplicatedDatabase(NetworkContext context, const KeySeed& se
       queue_(loop_, state_->database, std::bind_front(&SharedState::run_group, state_)),
       writer_(context, context.transport, secret, *this, add_prefetch(std::move(options))) {
   probes_.spawn(probe_database(context.network));
+  if (state_->database->is_shared_file())
+    probes_.spawn(probe_disk(loop_, context.network, queue_, writer_));
 }
 
 Task<Result<ledger_log::Term>> ReplicatedDatabase::wait_until_recovered() {
