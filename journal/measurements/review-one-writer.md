@@ -25,6 +25,8 @@ without gaps and repeat identically, no restore, no failed command, and a refusa
 | A replica that froze between the two rounds of a change delayed payments by 10.7 s | Each further promise starts another confirmation. The slowest payment takes 0.57 s (simulated) | `SetPolicyTest.MemberThatFreezesDuringChange*` |
 | The standby that lost an election waited 10 s for a paused replica, and meanwhile held each request for 4 s. With the 10 s for the paused writer, that exceeded a command's first 15 s | An election ends once a majority cannot promise any more | `OwnDatabaseTest.StandbyThatLosesTheElection*` |
 
+The mutation `no-replay` applies again, and its test fails on it. `test_status` failed because its forecast needs a payment in the last 8 epochs; see [the changed tests](changed-tests-0.5.0/one-writer.md).
+
 ## Open, or not tried
 
 - A process that starts without `--standby`, or takes over without it, still undoes what a restore has lost, as released ones do.

@@ -29,5 +29,5 @@ The tester changed these two, which still need a check by somebody else:
 
 | Test | Why it was wrong | Replacement |
 |---|---|---|
-| `RecoversInTimeOnSlowLinks` | Its slow links depended on the draws of one seed | Each of the 30 seeds recovers with a round trip of 1.2 s on every link, within the same limits |
+| `RecoversInTimeOnSlowLinks` | Its slow links depended on the draws of one seed | Each of the 30 seeds recovers with a round trip of 1.2 s on every link, within the same limits. The model's logs are too short to notice a slow comparison, so `ElectionComparesDivergedLogsInFewRoundTrips` allows 25 round trips. It takes 22, and 38 with two probes per round trip |
 | `test_status` | `days_until_full` is null once the last payment is 8 epochs old, here 8 s. The test read it after an audit that may take 60 s | The same assertion, directly after the upload |

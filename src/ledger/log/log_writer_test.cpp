@@ -129,6 +129,26 @@ TEST_F(LogWriterTest, RollbackUnderRunningProcessIsReplayed) {
   EXPECT_EQ(has_position(get_outbox(host), lost), true);
 }
 
+TEST_F(LogWriterTest, ElectionComparesDivergedLogsInFewRoundTrips) {
+  constexpr Duration kRoundTrip = 1200ms;
+  for (int index = 0; index < 700; ++index) commit_entry();
+  const sim::MemoryLog snapshot = get_outbox(host);
+  for (int index = 0; index < 700; ++index) commit_entry();
+  get_outbox(host) = snapshot;
+  for (int index = 0; index < 700; ++index) {
+    const LogEntry last = get_outbox(host).find_last_entry(kMaxIndex).value();
+    ASSERT_TRUE(get_outbox(host).append_entry(
+        first->codec.seal_entry(last, EntryKind::kExpiring, last.unix_time_s, "second")));
+  }
+  first = nullptr;
+  for (sim::LogReplica& replica : replicas)
+    replica.host.link.latency = kRoundTrip / 2 - host.link.latency;
+  first = start_writer(host);
+  const TimePoint start_time = world.get_time();
+  ASSERT_TRUE(world.run_until([&] { return first->is_writing(); }, 2min));
+  EXPECT_LT((world.get_time() - start_time) / kRoundTrip, 26);
+}
+
 // The database goes back under its writer and gets a longer history. The writer then reaches only
 // replicas 3 and 4, which lack a confirmed entry.
 class SecondHistoryTest : public FiveReplicasTest {
