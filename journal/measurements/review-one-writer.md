@@ -15,6 +15,8 @@ without gaps and repeat identically, no restore, no failed command, and a refusa
 | Rolling upgrade from f9b22bd3, before: old and new ledgers on one PostgreSQL server with a paused writer, then the replicas | 398 | 10.8 s | Passed |
 | SQLite, after | 471 | 12.4 s | Passed |
 | One PostgreSQL server for each process, after | 477 | 12.2 s | Passed |
+| One shared PostgreSQL server, after | 451 | 13.5 s | Passed |
+| The rolling upgrade, after | 516 | 10.7 s | Passed |
 
 ## Bugs
 
