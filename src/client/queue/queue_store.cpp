@@ -393,9 +393,8 @@ Result<std::string> QueueStore::read_setting(const std::string& name) {
 }
 
 Result<> QueueStore::write_setting(const std::string& name, const std::string& value) {
-  return run_transaction([&] {
-    return database_.execute("REPLACE INTO settings VALUES (?, ?)", {name, value});
-  });
+  return run_transaction(
+      [&] { return database_.execute("REPLACE INTO settings VALUES (?, ?)", {name, value}); });
 }
 
 Result<int64_t> QueueStore::read_counter(const std::string& name) {

@@ -163,10 +163,12 @@ size_t UploadQueue::count_runs(JobRun::Stage stage) const {
 // Two copies on one drive would halve each other's rate, and could both fill it.
 bool UploadQueue::can_copy(const QueuedJob& job) const {
   return count_runs(JobRun::Stage::kCopying) < kMaxCopyingCount &&
-         std::ranges::none_of(runs_, [&](const auto& item) {
-           return get_blocking_stage(item.second) == JobRun::Stage::kCopying &&
-                  shares_copy_drive(item.second.get_record(), job);
-         });
+         std::ranges::none_of(
+             runs_,
+             [&](const auto& item) {
+               return get_blocking_stage(item.second) == JobRun::Stage::kCopying &&
+                      shares_copy_drive(item.second.get_record(), job);
+             });
 }
 
 void UploadQueue::start_run_if_due(const QueuedJob& job) {

@@ -95,7 +95,7 @@ const Phase* CommitTracker::find_phase(const PublicKey& key) const {
   return found == members_.end() ? nullptr : std::get_if<Phase>(&found->second.phase);
 }
 
-uint64_t CommitTracker::get_majority_value(uint64_t Admitted::*field) const {
+uint64_t CommitTracker::get_majority_value(uint64_t Admitted::* field) const {
   std::vector<uint64_t> values;
   for (const auto& [key, member] : members_) {
     const auto* admitted = std::get_if<Admitted>(&member.phase);

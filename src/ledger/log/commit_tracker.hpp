@@ -66,7 +66,7 @@ class CommitTracker {
   template <typename Phase>
   const Phase* find_phase(const PublicKey& key) const;
   // Returns the highest value that a majority has reached.
-  uint64_t get_majority_value(uint64_t Admitted::*field) const;
+  uint64_t get_majority_value(uint64_t Admitted::* field) const;
   void approve_members();
 
   std::map<PublicKey, Member> members_;

@@ -107,8 +107,8 @@ std::set<std::filesystem::path> resolve_targets(const std::vector<std::filesyste
 // `chattr +i` and `chmod 0` keep programs from writing below an absent drive, and `sudo mkdir`
 // leaves a directory of root in one of a user. A camera does none of these.
 bool has_mount_point_attributes(const std::filesystem::path& path) {
-  struct statx directory {};
-  struct statx parent {};
+  struct statx directory{};
+  struct statx parent{};
   if (statx(AT_FDCWD, path.c_str(), 0, STATX_MODE | STATX_UID, &directory) != 0 ||
       statx(AT_FDCWD, path.parent_path().c_str(), 0, STATX_MODE | STATX_UID, &parent) != 0) {
     return false;
@@ -132,7 +132,7 @@ std::optional<std::string> read_disk_sequence(const Mount& mount) {
 
 // std::filesystem::equivalent is false for any two devices.
 std::optional<dev_t> find_block_device(const std::filesystem::path& path) {
-  struct stat status {};
+  struct stat status{};
   if (!path.is_absolute() || stat(path.c_str(), &status) != 0 || !S_ISBLK(status.st_mode))
     return std::nullopt;
   return status.st_rdev;
@@ -141,7 +141,7 @@ std::optional<dev_t> find_block_device(const std::filesystem::path& path) {
 // Unlike Mount::id, it is not reused until the system restarts. It needs Linux 6.8.
 std::optional<uint64_t> get_unique_mount_id(const FileHandle& file) {
   constexpr unsigned kUniqueMountIdMask = 0x4000;  // STATX_MNT_ID_UNIQUE, which older headers lack.
-  struct statx status {};
+  struct statx status{};
   if (statx(get_descriptor(file), "", AT_EMPTY_PATH, kUniqueMountIdMask, &status) != 0 ||
       (status.stx_mask & kUniqueMountIdMask) == 0) {
     return std::nullopt;
@@ -167,7 +167,7 @@ std::string format_device_id(uint64_t id) {
 }
 
 struct statfs describe_file_system(const FileHandle& file) {
-  struct statfs status {};
+  struct statfs status{};
   fstatfs(get_descriptor(file), &status);
   return status;
 }
