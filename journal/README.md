@@ -25,6 +25,18 @@ One file for each bug, named for its symptom.
 
 ## Decisions
 
+- [A client's connections and dials](decisions/client-connections.md)
+- [The client's threads, and what limits loopback](decisions/client-threads-and-wake-ups.md)
+- [Dated facts and fresh checks instead of stored verdicts](decisions/dated-facts.md)
+- [One writer per term, standbys, and a set that changes by itself](decisions/ledger-one-writer.md)
+- [One controller for each direction](decisions/link-controller.md)
+- [Ids for projects and operations](decisions/project-and-operation-ids.md)
+- [Deadlines for reads](decisions/read-deadlines.md)
+- [Section lists instead of lookups](decisions/section-lists.md)
+- [Payments at the peak hour: share every step](decisions/shared-payment-transactions.md)
+- [Time dilation in the test bed](decisions/time-dilation.md)
+- [Connections by section, and the tail of a fast upload](decisions/upload-by-section.md)
+- [Forwarding at the uplink's rate](decisions/work-stealing-forwarding.md)
 - [Faulty access networks](decisions/access-networks.md)
 - [CSV exports: a confirmed profile instead of word lists](decisions/bank-csv-profiles.md)
 - [Which libraries read bank statements](decisions/bank-statement-libraries.md)
@@ -134,6 +146,9 @@ One file for each bug, named for its symptom.
 
 ## Measurements and reviews
 
+- [Tests that changed for release 0.5.0](measurements/changed-tests-0.5.0/)
+- [Review of the ledger's one writer and its standbys](measurements/review-one-writer.md)
+- [Scenarios on the fixes after 0.4.0](measurements/scenarios-after-0.4.0.md)
 - [Bank import: real files, variants and cost](measurements/bank-import.md)
 - [The baseline](measurements/baseline.md)
 - [Leads that nobody has tried](measurements/untried-leads.md)
