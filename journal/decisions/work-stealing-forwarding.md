@@ -75,6 +75,11 @@ The largest node of that test, in MiB, on overloaded cores. The bound is 64.
 | The 20 MiB, and the exception only while under 2 MiB are being forwarded | 67.3, 63.6, 66.6 |
 | That, with the margin and the minimum; with one flow for each copy; with both | 62.8; 63.0; 59.8 |
 | **That, with the margin and the minimum, and several flows only while the pool has room** | 58.4, 60.4, 60.7 |
+| The same, but several flows also on a full pool | 62.4, 59.7, 67.6 |
+
+**The kept version gives up most of the gain on fast uplinks.** On the test bed `saturation-mixed` has 59% instead of 72%, with the new client too, and its largest node takes only 54 MiB.
+The upload of 5 MiB takes 28 s. Simulated with seed 3 and the new client, `saturation-mixed` has 64%, and `saturation-6x` 71% with Jain's index at 0.94; `put-gigabit-150` has 51% with seed 1.
+The changes were not measured apart. The likely cause is that queued chunks keep the 20 MiB full, so that few copies get several flows. Charging those flows' buffers to the pool would allow them safely.
 
 ## Real processes
 
