@@ -1,4 +1,5 @@
 #include "client/account_api/account.hpp"
+#include "client/account_api/path_trace.hpp"
 #include "client/archive/tree_edits.hpp"
 #include "client/catalog/edit_history.hpp"
 #include "client/catalog/location.hpp"
@@ -10,7 +11,7 @@ namespace {
 
 using OptionalChange = Result<std::optional<TreeChange>>;
 
-// Of both paths together, which are part of a catalog record.
+// Of both paths together, which are part of a catalog record. An undo may add numbers to them.
 constexpr size_t kMaxMovePathSize = 600;
 
 struct ProjectPath {
@@ -36,11 +37,6 @@ Task<OptionalChange> apply_move(TreeEditor& editor, Link root, std::vector<std::
   edit.set_kind(wire::CatalogEdit::KIND_MOVE);
   edit.set_path(join_path(path));
   edit.set_new_path(join_path(new_path));
-  if (const size_t size = edit.path().size() + edit.new_path().size(); size > kMaxMovePathSize) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "the two paths have {} bytes together, but the limit of a move is {}",
-                         size, kMaxMovePathSize);
-  }
   CO_RETURN_IF_ERROR(co_await move_tree_entry(editor, root, path, new_path));
   co_return TreeChange{find_common_path(edit.path(), edit.new_path()), edit};
 }
@@ -54,6 +50,12 @@ Task<OptionalChange> compute_move(std::string source, std::string destination, C
   CO_ASSIGN_OR_RETURN(const EditedEntry* const target, co_await editor.find_entry(new_path));
   if (destination.ends_with('/') || (target != nullptr && target->is_directory()))
     new_path.push_back(path.back());
+  if (const size_t size = join_path(path).size() + join_path(new_path).size();
+      size > kMaxMovePathSize) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the two paths have {} bytes together, but the limit of a move is {}",
+                         size, kMaxMovePathSize);
+  }
   co_return co_await apply_move(editor, root, std::move(path), std::move(new_path));
 }
 
@@ -81,13 +83,17 @@ Task<OptionalChange> compute_removal(std::string typed_path, std::optional<Link>
   co_return TreeChange{join_path(path), describe_removal(join_path(path))};
 }
 
-// Removes the directories above `path` that a move has created and that are empty again.
+// Removes the directories above `path` that a move to `original_path` has created and that are
+// empty again.
 Task<Result<>> remove_new_directories(TreeEditor& editor, Link before,
+                                      std::vector<std::string> original_path,
                                       std::vector<std::string> path) {
-  for (path.pop_back(); !path.empty(); path.pop_back()) {
+  while (path.size() > 1 && original_path.size() > 1) {
+    path.pop_back();
+    original_path.pop_back();
     CO_ASSIGN_OR_RETURN(const EditedEntry* const directory, co_await editor.find_entry(path));
     const Result<Entry> earlier =
-        co_await editor.get_reader().open_entry({before, join_path(path)});
+        co_await editor.get_reader().open_entry({before, join_path(original_path)});
     if (!directory->is_empty_directory() || earlier || earlier.error().code != ErrorCode::kNotFound)
       break;
     CO_RETURN_IF_ERROR(co_await editor.take_entry(path));
@@ -95,14 +101,32 @@ Task<Result<>> remove_new_directories(TreeEditor& editor, Link before,
   co_return {};
 }
 
-// Returns whether the entry at `path` is still the one that a move has put there in `after`.
-Task<Result<bool>> has_moved_entry(TreeEditor& editor, Link after, std::vector<std::string> path) {
+// Returns whether the entry at `path` is still the one that a move has put at `destination`.
+Task<Result<bool>> has_moved_entry(TreeEditor& editor, LinkPath destination,
+                                   std::vector<std::string> path) {
   CO_ASSIGN_OR_RETURN(const EditedEntry* const present, co_await editor.find_entry(path));
   if (present == nullptr) co_return false;
-  CO_ASSIGN_OR_RETURN(const Entry moved,
-                      co_await editor.get_reader().open_entry({after, join_path(path)}));
+  CO_ASSIGN_OR_RETURN(Entry moved, co_await editor.get_reader().open_entry(destination));
+  moved.metadata.name = path.back();
   co_return present->is_directory() ? moved.metadata.type == EntryType::kDirectory
                                     : is_same_entry(present->entry, moved);
+}
+
+// Returns the path in the present version to which an undo of `entry` returns what it has taken.
+Task<Result<std::vector<std::string>>> find_undo_destination(CommitBase base,
+                                                             const wire::CatalogEntry& entry) {
+  ArchiveReader& reader = base.editor.get_reader();
+  std::vector<std::string> path = split_path(entry.edit().path());
+  CO_ASSIGN_OR_RETURN(const Link after, Link::from_text(entry.link()));
+  // A removal may have taken only some entries below its path.
+  CO_ASSIGN_OR_RETURN(const auto kept, co_await find_exact_entry(reader, after, path));
+  if (kept) co_return co_await trace_path(reader, base.index, entry, base.project.link(), path);
+  const std::string name = path.back();
+  path.pop_back();
+  CO_ASSIGN_OR_RETURN(path,
+                      co_await trace_path(reader, base.index, entry, base.project.link(), path));
+  path.push_back(name);
+  co_return path;
 }
 
 // Moves an entry back, and merges it with a later one at `old_path`.
@@ -121,7 +145,7 @@ Task<OptionalChange> revert_move(TreeEditor& editor, Link root, std::vector<std:
                                       : wire::CatalogEdit::KIND_REMOVAL);
   edit.set_path(join_path(path));
   edit.set_new_path(numbered_path.empty() ? join_path(old_path)
-                                          : numbered_path.substr(0, kMaxMovePathSize / 2));
+                                          : numbered_path.substr(0, kMaxNumberedPathSize));
   co_return TreeChange{find_common_path(edit.path(), join_path(old_path)), edit};
 }
 
@@ -138,21 +162,26 @@ Task<OptionalChange> compute_undo(CommitBase base) {
   CO_ASSIGN_OR_RETURN(const Link after, Link::from_text(entries.front().link()));
   const std::vector<std::string> old_names = split_path(edit.path());
   const std::vector<std::string> moved_names = split_path(edit.new_path());
-  std::optional change = TreeChange{edit.path(), edit};
+  CO_ASSIGN_OR_RETURN(const auto destination,
+                      co_await find_undo_destination(base, entries.front()));
+  std::optional change = TreeChange{join_path(destination), edit};
+  std::vector<std::string> source;
   bool moves_entry = false;
   if (edit.kind() == wire::CatalogEdit::KIND_MOVE && !old_names.empty() && !moved_names.empty()) {
-    CO_ASSIGN_OR_RETURN(moves_entry, co_await has_moved_entry(editor, after, moved_names));
+    CO_ASSIGN_OR_RETURN(source, co_await trace_path(editor.get_reader(), index, entries.front(),
+                                                    project.link(), moved_names));
+    CO_ASSIGN_OR_RETURN(moves_entry,
+                        co_await has_moved_entry(editor, {after, edit.new_path()}, source));
   }
   if (moves_entry) {
-    CO_ASSIGN_OR_RETURN(change, co_await revert_move(editor, root, moved_names, old_names));
-    CO_RETURN_IF_ERROR(co_await remove_new_directories(editor, before, moved_names));
+    CO_ASSIGN_OR_RETURN(change, co_await revert_move(editor, root, source, destination));
+    CO_RETURN_IF_ERROR(co_await remove_new_directories(editor, before, moved_names, source));
   } else {
     CO_ASSIGN_OR_RETURN(
         const std::string numbered_path,
-        co_await restore_removed_entries(
-            editor, before, after, old_names,
-            split_path(find_restored_path(index, project.link(), entries.front()))));
-    change->edit->set_new_path(numbered_path.substr(0, kMaxMovePathSize / 2));
+        co_await restore_removed_entries(editor, before, after, old_names, destination));
+    change->edit->set_path(change->path);
+    change->edit->set_new_path(numbered_path.substr(0, kMaxNumberedPathSize));
     change->edit->set_kind(wire::CatalogEdit::KIND_RESTORATION);
   }
   change->edit->set_is_undo(true);

@@ -7,15 +7,6 @@
 namespace larkspur {
 namespace {
 
-Task<Result<std::optional<Entry>>> find_exact_entry(ArchiveReader& reader, Link root,
-                                                    PathNames path) {
-  CO_ASSIGN_OR_RETURN(std::optional<Entry> entry, co_await reader.open_entry({root, ""}));
-  for (; entry && !path.empty(); path = path.subspan(1)) {
-    CO_ASSIGN_OR_RETURN(entry, co_await find_exact_child(reader, *entry, path.front()));
-  }
-  co_return entry;
-}
-
 // Names that differ only in letter case could not both be restored to a card's file system.
 Task<Result<>> check_free_path(ArchiveReader& reader, Link root, PathNames path,
                                PathNames moved_path) {
@@ -136,7 +127,7 @@ Task<Result<>> restore_entry(TreeEditor& editor, Entry before, std::optional<Ent
   if (before.metadata.type != EntryType::kDirectory || present == nullptr ||
       !present->is_directory())
     co_return co_await restore_whole_entry(editor, before, after, path, numbered_path);
-  if (!after && is_saved_directory(before.metadata) && is_saved_directory(present->entry.metadata))
+  if (!after && is_saved_directory(present->entry.metadata))
     co_return co_await restore_card(editor, before, {present->entry.record}, path, numbered_path);
   // They are the directory's marker in S3. Those of the root make its link unique.
   if (std::string& attributes = present->entry.metadata.attributes;
@@ -172,6 +163,15 @@ Task<Result<std::string>> restore_below_parents(TreeEditor& editor, Entry before
 bool is_same_entry(const Entry& left, const Entry& right) {
   return left.metadata == right.metadata &&
          std::ranges::equal(left.spans, right.spans, {}, &Span::slice, &Span::slice);
+}
+
+Task<Result<std::optional<Entry>>> find_exact_entry(ArchiveReader& reader, Link root,
+                                                    PathNames path) {
+  CO_ASSIGN_OR_RETURN(std::optional<Entry> entry, co_await reader.open_entry({root, ""}));
+  for (; entry && !path.empty(); path = path.subspan(1)) {
+    CO_ASSIGN_OR_RETURN(entry, co_await find_exact_child(reader, *entry, path.front()));
+  }
+  co_return entry;
 }
 
 Task<Result<std::vector<std::string>>> resolve_stored_names(ArchiveReader& reader, Link root,
@@ -216,6 +216,23 @@ Task<Result<std::string>> restore_removed_entries(TreeEditor& editor, Link befor
 Task<Result<std::string>> merge_moved_entry(TreeEditor& editor, Entry entry, PathNames path) {
   entry.metadata.name = path.back();
   co_return co_await restore_below_parents(editor, std::move(entry), std::nullopt, path);
+}
+
+Task<Result<std::string>> find_restored_name(ArchiveReader& reader, Link before, Link after,
+                                             Entry entry, std::vector<std::string> path) {
+  entry.metadata.name = path.back();
+  const Metadata metadata = entry.metadata;
+  std::optional<std::string> equal_name;
+  for (int number = 1;; ++number) {
+    entry.metadata.name = path.back() = fit_numbered_name(metadata, number);
+    CO_ASSIGN_OR_RETURN(const auto restored, co_await find_exact_entry(reader, after, path));
+    if (!restored) co_return equal_name.value_or(metadata.name);
+    if (!is_same_entry(*restored, entry)) continue;
+    // Two cards whose files are all removed can be equal.
+    CO_ASSIGN_OR_RETURN(const auto earlier, co_await find_exact_entry(reader, before, path));
+    if (!earlier) co_return path.back();
+    if (!equal_name) equal_name = path.back();
+  }
 }
 
 }  // namespace larkspur

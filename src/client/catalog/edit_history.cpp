@@ -73,23 +73,6 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
   return edits;
 }
 
-std::string find_restored_path(const CatalogIndex& index, const std::string& link,
-                               const wire::CatalogEntry& entry) {
-  const std::string& path = entry.edit().path();
-  // The latest undo has reverted the edit that directly followed `entry`.
-  for (const wire::CatalogEntry* later = index.find_replacement(link, UINT64_MAX);
-       later != nullptr && later->revision() > entry.revision();
-       later = index.find_replacement(later->replaced_link(), later->revision())) {
-    if (find_edit(*later) == nullptr || !has_numbered_entry(later->edit())) continue;
-    const std::string& numbered_path = later->edit().new_path();
-    const std::string directory = numbered_path.substr(0, numbered_path.rfind(" ("));
-    // An undo that has numbered the very path may have restored another entry of that name.
-    if (numbered_path.ends_with(')') && path.starts_with(directory + "/"))
-      return numbered_path + path.substr(directory.size());
-  }
-  return path;
-}
-
 Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location) {
   const std::string link = location.link.to_text();
   const auto project = index.find_link(link);

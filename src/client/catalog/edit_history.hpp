@@ -6,6 +6,9 @@
 // The moves and removals in the chain of a project's links.
 namespace larkspur {
 
+// A record has at most this prefix of a numbered entry's path.
+inline constexpr size_t kMaxNumberedPathSize = 300;
+
 // Returns whether `edit` has restored an entry as "NAME (2)". Its `new_path` then names one such
 // entry.
 bool has_numbered_entry(const wire::CatalogEdit& edit);
@@ -19,12 +22,6 @@ wire::CatalogEdit describe_removal(std::string path);
 // of that link no longer hold.
 std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::string link,
                                            const std::string& earliest_link = "");
-
-// Returns the path to which an undo at `link` restores what `entry`, the first result of
-// list_edits, has removed. It differs from that edit's if a later undo has given a number to a
-// directory above.
-std::string find_restored_path(const CatalogIndex& index, const std::string& link,
-                               const wire::CatalogEntry& entry);
 
 // Fails with kNotFound if the project's present link may lack a part of `location`, whose path has
 // the stored names.
