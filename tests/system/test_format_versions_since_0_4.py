@@ -28,7 +28,9 @@ ARCHIVE_NAMES = [
     "0.4.0+ledger-5.tar.xz",
     "0.4.0+ledger-6-postgresql.tar.xz",
 ]
-NEWER_VERSION = 99
+NEWER_VERSION = 10
+# Any other additional value, such as a verdict or an error, would change the meaning of a report.
+LATER_KEYS = {"project_id"}
 
 
 @pytest.fixture
@@ -57,10 +59,12 @@ def describe_as_json(tree):
 
 
 def omit_later_keys(report, archived):
-    """Returns `report` without the keys that the release of `archived` did not print."""
+    """Returns `report` without its additional keys that are null or in LATER_KEYS."""
     if isinstance(report, dict) and isinstance(archived, dict):
         return {
-            key: omit_later_keys(report[key], archived[key]) for key in report if key in archived
+            key: omit_later_keys(value, archived.get(key))
+            for key, value in report.items()
+            if key in archived or (value is not None and key not in LATER_KEYS)
         }
     if isinstance(report, list) and isinstance(archived, list) and len(report) == len(archived):
         return list(map(omit_later_keys, report, archived))

@@ -1,5 +1,6 @@
 """A development network and its clients."""
 
+import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -46,6 +47,14 @@ class Client:
 
     def get_balance(self) -> int:
         return int(self.run_command("wallet", "balance")["balance"])
+
+
+class ReleasedClient(Client):
+    """Runs the client of the last release; see make/upgrade.mk."""
+
+    def build_command(self, *arguments: object) -> list[str]:
+        program = Path(os.environ["LAST_RELEASE_BIN"], "larkspur")
+        return [str(program), *super().build_command(*arguments)[1:]]
 
 
 class LinuxClient(Client):

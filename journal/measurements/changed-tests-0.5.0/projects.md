@@ -9,4 +9,10 @@
 | Each test that reads by name through a gateway | The same | It passes `--local-names`, which is the earlier default |
 | `EditTest.UndoOfMoveMergesWithLaterDirectory`, `UndoRevertsEditsInReverseOrderAndKeepsAdditions` | They expected two cards of one name to be merged | They expect `NAME (2)` for the whole card |
 | `EditTest.MoveConcernsOnlyOneOfTwoEquivalentNames` | `check_still_listed` is deleted | The same steps, with `find_listed_files` |
+| `test_format_versions_since_0_4` compared whole reports | `ls` and `queue list` have new keys | The same comparison, without `project_id` and without new keys that are null |
+| Its newer format had version 9 | `state.sqlite` has that version now | Version 10 |
 | `TeamModelTest` | It also repeats half of the failed `put` and `rm` commands, and waits 1 s before each command | The same seeds and checks, and also: one new version at most for each command, and equal project ids in all homes |
+
+This list was checked by an independent tester (a model). It lacked the two changes of `test_format_versions_since_0_4`, and both were weaker. The test ignored every additional key, so an archived upload could have
+gained a verdict, or a job an error, unnoticed. Its newer version was 99, so it missed a program that accepts the very next one. Both are now as the table says.
+`test_released_client_denies_verdict_of_removed_card` had kept one of four cases, and has all again: either release removes the card, from its first link or a later one. The other replacements are as strict.

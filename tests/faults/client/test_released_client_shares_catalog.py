@@ -3,23 +3,14 @@
 The earlier client copies the fields that it does not know, among them an operation's id.
 """
 
-import os
-from pathlib import Path
-
 import pytest
 
-from harness.devnet import Client
+from harness.devnet import ReleasedClient
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import assert_no_bug, describe_outcome
 from harness.footage import write_clips
 
 pytestmark = pytest.mark.slow
-
-
-class ReleasedClient(Client):
-    def build_command(self, *arguments: object) -> list[str]:
-        program = Path(os.environ["LAST_RELEASE_BIN"], "larkspur")
-        return [str(program), *super().build_command(*arguments)[1:]]
 
 
 @pytest.fixture
@@ -81,16 +72,22 @@ def test_both_releases_edit_one_project(network, clients, directory, scope):
     assert_no_bug(last["project_id"] != first["project_id"], f"{first} has become {last}")
 
 
-def test_released_client_denies_verdict_of_removed_card(clients, directory):
+@pytest.mark.parametrize("removing_release", ["current", "released"])
+@pytest.mark.parametrize("other_project", ["Film", "Other"])
+def test_released_client_denies_verdict_of_removed_card(
+    clients, directory, removing_release, other_project
+):
     current, released = clients
     card, other_card = (write_clips(directory / name, "clip.mov") for name in ("A001", "A002"))
     link = current.run_command("put", card, "--into", "Film")["link"]
-    current.run_command("put", other_card, "--into", "Film")
+    # With "Film", the removal replaces a later link than `link`.
+    current.run_command("put", other_card, "--into", other_project)
     verification = ("verify", f"{link}/A001", "--source", card, "--trust-cache")
     assert released.run_command(*verification)["safe_to_erase"]
-    current.run_command("rm", "Film/A001")
-    outcome = released.try_command(*verification)
-    assert_no_bug(bool(outcome.output.get("safe_to_erase")), describe_outcome(outcome))
+    (current if removing_release == "current" else released).run_command("rm", "Film/A001")
+    for client in (released, current):
+        outcome = client.try_command(*verification)
+        assert_no_bug(bool(outcome.output.get("safe_to_erase")), describe_outcome(outcome))
 
 
 def test_released_client_verifies_on_full_nodes_after_removal(network, clients, directory):
