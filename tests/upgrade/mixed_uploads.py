@@ -32,7 +32,6 @@ def test_both_clients_save_every_copy_and_pay_once(
     select_release("old")
     with create_ledger_network(tmp_path) as network:
         network.start_ledgers()
-        clients = {release: network.create_client(release, 10**9) for release in directories}
         for release in dialable_releases:
             program = str(directories[release] / "larkspur-node")
             network.add_nodes(6 // len(dialable_releases), program=program)
@@ -47,6 +46,8 @@ def test_both_clients_save_every_copy_and_pay_once(
             120,
             "all nodes have admitted each other",
         )
+        # Since 0.4.0, a deposit needs the log replicas, which are nodes.
+        clients = {release: network.create_client(release, 10**9) for release in directories}
         for release, client in clients.items():
             select_release(release)
             content = Random(release).randbytes(100 << 20)
