@@ -38,7 +38,9 @@ def test_archived_home_keeps_its_queue_and_its_damage(archive_name, tmp_path):
         network.start_processes()
         entries = client.run_command("ls")["entries"]
         verdict = next(entry["verdict"] for entry in entries if entry["name"] == "Film")
-        assert verdict["result"] == "damaged"
+        # A result keeps the path of its date. That of an earlier release names the whole project.
+        path = "A/clip.mov" if archive_name.startswith("state-9") else ""
+        assert (verdict["result"], verdict["path"]) == ("damaged", path)
 
         verdicts = {"1": False, DAMAGED_JOB_ID: False, "3": True, "4": True, "5": False}
         assert check_jobs(client) == verdicts

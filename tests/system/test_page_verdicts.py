@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 
+import psutil
 import pytest
 from selenium.webdriver import Keys
 from selenium.webdriver.common.by import By
@@ -93,6 +94,32 @@ def test_card_with_a_moved_clip_outlasts_another_removal(client, open_pages, car
     assert pages.api.check_job(job_id)["safe_to_erase"]
     pages.wait_for_text("SAFE TO ERASE")
     assert "REMOVED" not in pages.read_text()
+
+
+def test_stalled_daemon_leaves_only_the_dated_fact(client, open_pages, card):
+    pages = open_pages(client.home)
+    save_card(client, card)
+    pages.wait_for_text("SAFE TO ERASE")
+    (daemon,) = [
+        process
+        for process in psutil.process_iter(["cmdline"])
+        if {str(client.home), "daemon"} <= set(process.info["cmdline"] or ())
+    ]
+    daemon.suspend()
+    try:
+        pages.wait_for_text("Check it again before you erase it")
+    finally:
+        daemon.resume()
+    pages.wait_for_text("SAFE TO ERASE")
+
+
+def test_second_card_under_a_bandwidth_limit_names_the_limit(client, open_pages, tmp_path):
+    pages = open_pages(client.home)
+    pages.api.call_method("set-bwlimit", bwlimit="200K")
+    for name in "AB":
+        add_job(client, write_random_file(tmp_path / name / "clip.mov", 60 * MIB).parent)
+    pages.wait_for_text("have reached the bandwidth limit")
+    assert "nodes are slow" not in pages.read_text() + run_for_text(client, "queue", "list")
 
 
 def add_copied_job(client, pages, directory):

@@ -71,9 +71,10 @@ std::vector<std::string> describe_verdict(const QueuedJob& job,
                   format_local_time(job.read_unix_time_s()));
   std::vector<std::string> lines;
   if (safe_deadline) {
-    lines.push_back(fmt::format("SAFE TO ERASE until {}: {}, checked at {}",
-                                format_local_time(*safe_deadline), files,
-                                format_local_time(check.unix_time_s())));
+    lines.push_back(fmt::format(
+        "SAFE TO ERASE until {}: {}, checked at {}{}", format_local_time(*safe_deadline), files,
+        format_local_time(check.unix_time_s()),
+        check.has_card() ? "" : " without the card; later recordings are not saved"));
   } else if (is_verified(job)) {
     lines.push_back(fmt::format("VERIFIED at {}: {}. Run `larkspur queue check {}` before erasing",
                                 format_local_time(get_verified_unix_time_s(job)), files, job.id()));
@@ -146,7 +147,6 @@ Result<CommandOutput> add_jobs(const QueueContext& context) {
   CommandOutput output;
   Json items;
   for (QueuedJob& job : jobs) {
-    job.set_is_added_with_daemon(context.has_daemon);
     ASSIGN_OR_RETURN(job, context.store.add_job(job));
     items.push_back(format_job(job));
     output.text += describe_job(job);

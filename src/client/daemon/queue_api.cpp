@@ -117,7 +117,6 @@ Task<Result<Json>> add_job(ApiContext& context, const ApiArguments& arguments) {
     options.add_copy_directories(directory);
   CO_ASSIGN_OR_RETURN(QueuedJob job,
                       co_await prepare_job(context.loop, context.home, path, std::move(options)));
-  job.set_is_added_with_daemon(true);
   CO_ASSIGN_OR_RETURN(
       job, co_await context.store.call_offloaded(context.loop, &QueueStore::add_job, job));
   co_return format_job(job);

@@ -35,6 +35,14 @@ Job::Job(Session& session, JobOptions options)
 
 ProgressSnapshot Job::sample_progress() {
   ProgressStatus status = get_status();
+  const std::optional<Bottleneck> bottleneck = get_client().get_present_bottleneck();
+  // The pending chunks then await the user's own limit, and neither the link nor the nodes.
+  if (bottleneck == Bottleneck::kBwlimit && status.stall_reason) {
+    const Error reason{ErrorCode::kBusy, "the transfers have reached the bandwidth limit"};
+    if (status.delay_reason && status.delay_reason->message == status.stall_reason->message)
+      status.delay_reason = reason;
+    status.stall_reason = reason;
+  }
   const WorkCountingLoop& work = session_.get_work_counts();
   // Without such work there is no reason, so that a hang still shows as one.
   if (!status.stall_reason && work.get_started_count() > finished_work_count_) {
@@ -43,7 +51,7 @@ ProgressSnapshot Job::sample_progress() {
   }
   finished_work_count_ = work.get_finished_count();
   ProgressSnapshot snapshot = progress_.take_snapshot(status);
-  snapshot.bottleneck = get_client().get_present_bottleneck();
+  snapshot.bottleneck = bottleneck;
   return snapshot;
 }
 

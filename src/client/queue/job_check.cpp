@@ -3,6 +3,7 @@
 #include "client/home/check_lease.hpp"
 #include "client/queue/source_samples.hpp"
 #include "client/source_upload/card_check.hpp"
+#include "client/verify/suspend_monitor.hpp"
 #include "client/verify/verdict_log.hpp"
 
 namespace larkspur {
@@ -20,6 +21,18 @@ bool has_same_omissions(const QueuedJob& record, const SourceSnapshot& source) {
   return present.skipped_count() == record.skipped_count() &&
          (record.omissions().empty() ||
           std::ranges::is_permutation(present.omissions(), record.omissions()));
+}
+
+// Returns whether a sampled file has the same name and start in both jobs, at any mount point.
+bool has_common_sample(const QueuedJob& left, const QueuedJob& right) {
+  const auto list_keys = [](const QueuedJob& job) {
+    std::vector<std::string> keys;
+    for (const auto& sample : job.options().is_update() ? job.samples() : job.clip_samples())
+      keys.push_back(sample.digest() + std::filesystem::path(sample.path()).filename().string());
+    return keys;
+  };
+  const std::vector<std::string> keys = list_keys(left);
+  return std::ranges::find_first_of(keys, list_keys(right)) != keys.end();
 }
 
 // Returns the files of `location` that an update has verified, or nullopt for all of them.
@@ -46,8 +59,12 @@ Task<Result<std::optional<PathSelection>>> select_verified_files(ArchiveReader& 
 // One attempt. Each step that finds something sets the result, which is otherwise NOT_CHECKED.
 class JobChecker {
  public:
-  JobChecker(Account& account, Job& job, const QueuedJob& record)
-      : job_(job), catalog_(account.get_catalog()), home_(account.get_home()), record_(record) {}
+  JobChecker(Account& account, Job& job, QueueStore& store, const QueuedJob& record)
+      : job_(job),
+        catalog_(account.get_catalog()),
+        home_(account.get_home()),
+        store_(store),
+        record_(record) {}
 
   Task<Result<>> run_steps() {
     CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(record_.link()));
@@ -66,20 +83,22 @@ class JobChecker {
     } else {
       CO_RETURN_IF_ERROR(co_await check_without_card(files));
     }
-    is_revoked_ = !co_await run_offloaded(loop_, WorkKind::kBlockingIo,
-                                          std::bind_front(has_check_lease, home_, lease_id_));
-    if (is_revoked_) {
-      co_return make_error(ErrorCode::kBusy,
-                           "this home has scanned '{}', removed something or failed a verification "
-                           "during the check; check again",
-                           record_.source());
+    const bool has_lease = co_await run_offloaded(
+        loop_, WorkKind::kBlockingIo, std::bind_front(has_check_lease, home_, lease_id_));
+    is_revoked_ = !has_lease;
+    if (is_revoked()) {
+      co_return make_error(
+          ErrorCode::kBusy,
+          "during the check, this home has scanned '{}', removed something or failed a "
+          "verification, or the computer was suspended; check again",
+          record_.source());
     }
     check_.set_result(Check::PASSED);
     check_.set_lease_id(lease_id_);
     co_return {};
   }
 
-  bool is_revoked() const { return is_revoked_; }
+  bool is_revoked() const { return is_revoked_ || suspend_monitor_.has_suspended(); }
   EraseEvidence take_evidence() { return std::move(evidence_); }
 
   // Returns the fields of the job's record that the attempt sets.
@@ -87,7 +106,7 @@ class JobChecker {
     const int64_t unix_time_s = to_unix_seconds(loop_.get_unix_time());
     QueuedJob facts;
     Check& check = *facts.mutable_last_check() = check_;
-    check.set_unix_time_s(unix_time_s);
+    set_end_time(check, unix_time_s);
     if (!result) *check.mutable_error() = encode_error(result.error());
     facts.set_has_other_card(has_changed_card_);
     if (!result || !check.has_card()) return facts;
@@ -218,6 +237,7 @@ class JobChecker {
 
   Task<Result<>> check_without_card(const ListedFiles& files) {
     CO_RETURN_IF_ERROR(check_recorded_card());
+    CO_RETURN_IF_ERROR(co_await check_later_jobs());
     const Duration settle_duration = job_.get_options().retry_duration.value_or(0s);
     ChunkProber prober(job_, {}, std::max(settle_duration, kMinListingSettleDuration));
     const Result<TreeProbe> probe =
@@ -249,10 +269,12 @@ class JobChecker {
 
   // Fails if the recorded files may not be those of the card that the user has queued.
   Result<> check_recorded_card() {
-    if (!is_verified(record_)) {
-      return make_error(ErrorCode::kNotChecked,
-                        "job {} has not verified its card; insert it at '{}', and check again",
-                        record_.id(), record_.source());
+    // A job without --verify has recorded no instance of its card.
+    if (!is_verified(record_) || !record_.options().should_verify()) {
+      return make_error(
+          ErrorCode::kNotChecked,
+          "job {} has not verified its card itself; insert it at '{}', and check again",
+          record_.id(), record_.source());
     }
     if (!record_.has_other_instance() && !record_.has_other_card()) return {};
     return report_other_card(
@@ -263,14 +285,36 @@ class JobChecker {
         record_.source());
   }
 
+  // Fails if the card was added again with other files, which no job has verified.
+  Task<Result<>> check_later_jobs() {
+    CO_ASSIGN_OR_RETURN(const auto jobs,
+                        co_await store_.call_offloaded(loop_, &QueueStore::list_added_jobs,
+                                                       record_.add_unix_time_s(), INT64_MAX));
+    for (const QueuedJob& later : jobs | std::views::reverse) {
+      if (later.id() <= record_.id() || !has_common_sample(record_, later)) continue;
+      if (later.file_count() == record_.file_count() && later.size() == record_.size() &&
+          has_same_samples(record_, later)) {
+        continue;
+      }
+      if (is_verified(later)) break;
+      co_return report_other_card(
+          "the card was added again with other files, as job {}, which has not verified them; "
+          "insert it at '{}', and let that job finish or add it again",
+          later.id(), later.source());
+    }
+    co_return {};
+  }
+
   Job& job_;
   EventLoop& loop_ = job_.get_loop();
   Catalog& catalog_;
   const Home& home_;
+  QueueStore& store_;
   const QueuedJob& record_;
   LinkPath location_;
   std::optional<PathSelection> selection_;
   std::string lease_id_;
+  SuspendMonitor suspend_monitor_{loop_};
   bool is_revoked_ = false;
   bool has_changed_card_ = false;
   Check check_;
@@ -295,7 +339,7 @@ Task<JobCheckReport> check_job(Account& account, Job& job, QueueStore& store, Qu
 
   std::optional<JobChecker> checker;
   for (int count = 0; count < kMaxAttemptCount && (!checker || checker->is_revoked()); ++count) {
-    checker.emplace(account, job, record);
+    checker.emplace(account, job, store, record);
     report.result = co_await job.classify_outage(co_await checker->run_steps());
   }
   if (!report.result && !checker->is_revoked()) co_await record_failed_verification(job);

@@ -247,6 +247,47 @@ TEST_F(JobCheckTest, UnverifiedJobNeedsItsCard) {
   insert_card();
   EXPECT_EQ(run_check(id), "PASSED");
   EXPECT_TRUE(is_verified(read_job(id)));
+  eject_card();
+  EXPECT_EQ(run_check(id), "NOT_CHECKED");
+}
+
+TEST_F(JobCheckTest, RepeatsItsProofsAfterASuspend) {
+  const int64_t id = save_card(card, {1});
+  const ChunkAddress address = find_piece("Film/A001/1.mov").chunk.address;
+  eject_card();
+  const auto job = laptop.account->create_job();
+  auto check = check_job(*laptop.account, *job, *store, read_job(id));
+  check.start();
+  const auto has_all_proofs = [&] {
+    const ProgressSnapshot progress = job->sample_progress();
+    return progress.phase == "probing" && progress.total > 0 &&
+           progress.completed == progress.total;
+  };
+  ASSERT_TRUE(world.run_until(has_all_proofs, 1min));
+  ASSERT_TRUE(read_job(id).last_check().has_card()) << "the check has ended already";
+  laptop.host.loop.set_clock_offset(8h);
+  lose_chunk(address);
+  world.run_for(10min);
+  EXPECT_EQ(read_job(id).last_check().result(), QueuedJob::Check::DAMAGED);
+}
+
+TEST_F(JobCheckTest, JobRepeatsItsVerificationAfterASuspend) {
+  write_clip(card / "1.mov", 1, kMiB);
+  wire::UploadOptions options;
+  options.set_should_verify(true);
+  options.set_trusts_cache(true);
+  const int64_t id = add_job(card, options);
+  const auto has_lease = [&] {
+    const fs::path directory = home.get_directory() / "check-leases";
+    return !is_absent(directory) && !fs::is_empty(directory);
+  };
+  ASSERT_TRUE(world.run_until(has_lease, 1min));
+  world.run_for(5ms);
+  laptop.host.loop.set_clock_offset(8h);
+  ASSERT_TRUE(world.run_until([&] { return read_job(id).has_error(); }, 5min));
+  EXPECT_THAT(read_job(id).error().message(), testing::HasSubstr("suspended"));
+  EXPECT_FALSE(is_verified(read_job(id)));
+  EXPECT_TRUE(world.run_until([&] { return is_shown_safe(id); }, 10min));
 }
 
 TEST_F(JobCheckTest, OwnLinkOpensOnlyTheCard) {

@@ -92,7 +92,6 @@ void JobRun::set_stage(Stage stage) {
 void JobRun::grant_turn() {
   set_stage(Stage::kSending);
   turn_time_ = job_->get_loop().get_time();
-  turn_unix_time_ = job_->get_loop().get_unix_time();
   turn_granted_.notify_all();
 }
 
@@ -215,8 +214,7 @@ Task<PutOutcome> JobRun::put_source(PutOptions options) {
   const SourceOutcome& item = outcome.sources.front();
   // The card may have been exchanged while the run awaited its turn.
   if (item.is_finished && !item.copied_source &&
-      co_await is_other_instance(job_->get_loop(), *item.source.snapshot, record_,
-                                 turn_unix_time_)) {
+      co_await is_other_instance(job_->get_loop(), *item.source.snapshot, record_)) {
     record_.set_has_other_instance(true);
   }
   record_outcome(item);
@@ -317,7 +315,7 @@ Task<Result<>> JobRun::check_scanned_card(const SourceOutcome& outcome) {
 // durable before the copy starts.
 Task<Result<>> JobRun::record_copy_start(const SourceSnapshot& source) {
   EventLoop& loop = job_->get_loop();
-  if (co_await is_other_instance(loop, source, record_, loop.get_unix_time())) {
+  if (co_await is_other_instance(loop, source, record_)) {
     record_.set_has_other_instance(true);
     CO_RETURN_IF_ERROR(co_await context_.store.call_offloaded(
         loop, &QueueStore::modify_job, record_.id(),
@@ -457,7 +455,7 @@ void JobRun::record_verification(const SourceOutcome& outcome) {
   record_.set_read_unix_time_s(outcome.read_unix_time_s.value_or(unix_time_s));
   record_.set_verified_unix_time_s(unix_time_s);
   QueuedJob::Check& check = *record_.mutable_last_check();
-  check.set_unix_time_s(unix_time_s);
+  set_end_time(check, unix_time_s);
   check.set_has_card(!outcome.copied_source);
   check.set_listed_path(outcome.evidence.listed_path);
   const bool is_other_card = outcome.has_other_card || record_.has_other_instance();

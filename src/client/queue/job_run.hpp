@@ -78,7 +78,6 @@ class JobRun {
   std::shared_ptr<CopiedSource> copied_source_;
   std::optional<Error> outage_;  // Is set while the upload stands still for it.
   TimePoint turn_time_{};
-  UnixTime turn_unix_time_{};
   std::string lease_id_;
   Stage stage_ = Stage::kPreparing;
   bool is_device_absent_ = false;

@@ -6,6 +6,14 @@
 namespace larkspur {
 namespace {
 
+// All processes of a computer share this clock, and no step of the wall clock changes it.
+int64_t get_steady_time_s() { return std::chrono::steady_clock::now().time_since_epoch() / 1s; }
+
+// Returns whether `time_s` is less than kMaxSafeDuration after `check_time_s`.
+bool is_in_safe_duration(int64_t check_time_s, int64_t time_s) {
+  return check_time_s <= time_s && check_time_s > time_s - kMaxSafeDuration / 1s;
+}
+
 Json format_optional_error(bool is_present, const wire::StoredError& error) {
   return is_present ? format_error(decode_error(error)) : Json();
 }
@@ -53,16 +61,22 @@ int64_t get_verified_unix_time_s(const QueuedJob& job) {
   return job.verified_unix_time_s() != 0 ? job.verified_unix_time_s() : job.end_unix_time_s();
 }
 
+void set_end_time(QueuedJob::Check& check, int64_t unix_time_s) {
+  check.set_unix_time_s(unix_time_s);
+  check.set_steady_time_s(get_steady_time_s());
+}
+
+// The wall clock can be set back, and the monotonic one may stop while the computer is suspended.
 std::optional<int64_t> find_safe_deadline(const Home& home, const QueuedJob& job,
                                           int64_t unix_time_s) {
   const QueuedJob::Check& check = job.last_check();
   if (job.state() != QueuedJob::SAVED || check.result() != QueuedJob::Check::PASSED ||
-      check.unix_time_s() > unix_time_s) {
+      !is_in_safe_duration(check.unix_time_s(), unix_time_s) ||
+      !is_in_safe_duration(check.steady_time_s(), get_steady_time_s()) ||
+      !has_check_lease(home, check.lease_id())) {
     return std::nullopt;
   }
-  const int64_t deadline = check.unix_time_s() + kMaxSafeDuration / 1s;
-  if (unix_time_s >= deadline || !has_check_lease(home, check.lease_id())) return std::nullopt;
-  return deadline;
+  return check.unix_time_s() + kMaxSafeDuration / 1s;
 }
 
 std::vector<std::string> list_warnings(const QueuedJob& job) {
@@ -76,8 +90,8 @@ std::vector<std::string> list_warnings(const QueuedJob& job) {
   if (check.result() != QueuedJob::Check::OTHER_CARD || check.has_error()) return warnings;
   if (job.has_other_instance()) {
     warnings.push_back(fmt::format(
-        "the card at '{}' may have been reconnected, or its files touched, after it was added, so "
-        "the job may have read a clone of it; check the job with the card in the reader",
+        "this computer cannot confirm that the card at '{}' has stayed connected and untouched "
+        "since it was added, so the check before erasing needs the card in the reader",
         job.source()));
   } else {
     warnings.push_back(

@@ -26,6 +26,8 @@ inline bool needs_copies(const QueuedJob& job) {
 inline bool is_verified(const QueuedJob& job) { return job.is_safe_to_erase(); }
 // Returns when that was last so, or 0.
 int64_t get_verified_unix_time_s(const QueuedJob& job);
+// Dates `check`, which ends now, also by the monotonic clock.
+void set_end_time(QueuedJob::Check& check, int64_t unix_time_s);
 // Returns until when the job's last check counts as SAFE TO ERASE, or nullopt if it does not at
 // `unix_time_s`. Nothing else decides that. Blocks on a file of `home`.
 std::optional<int64_t> find_safe_deadline(const Home& home, const QueuedJob& job,

@@ -15,8 +15,6 @@ namespace fs = std::filesystem;
 
 // A running job's record is written each second.
 constexpr size_t kMaxFingerprintCount = 4096;
-// No user exchanges a card this soon after adding it, as none does while `put` scans it.
-constexpr Duration kMaxUnobservedDuration = 10s;
 
 // Returns "" unless the medium of `path` can be exchanged without a new insertion id. A share keeps
 // its own while its server gets another card.
@@ -87,13 +85,9 @@ Task<Result<>> record_instance(EventLoop& loop, const SourceSnapshot& source, Qu
   co_return {};
 }
 
-Task<bool> is_other_instance(EventLoop& loop, const SourceSnapshot& source, QueuedJob job,
-                             UnixTime read_unix_time) {
-  const bool is_read_at_once =
-      job.is_added_with_daemon() &&
-      to_unix_seconds(read_unix_time - kMaxUnobservedDuration) <= job.add_unix_time_s();
+Task<bool> is_other_instance(EventLoop& loop, const SourceSnapshot& source, QueuedJob job) {
   if (job.options().should_verify() && !source.get_findings().has_change_times &&
-      !is_read_at_once && !(co_await join_drive_ids(loop, source, find_unobserved_drive)).empty()) {
+      !(co_await join_drive_ids(loop, source, find_unobserved_drive)).empty()) {
     co_return true;
   }
   if (job.instance_id().empty()) co_return false;

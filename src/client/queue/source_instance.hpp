@@ -11,9 +11,8 @@ namespace larkspur {
 // its directory id and its file fingerprints.
 Task<Result<>> record_instance(EventLoop& loop, const SourceSnapshot& source, QueuedJob& job);
 
-// Returns whether `source`, whose reading has begun at `read_unix_time`, may be a clone of the card
-// of `job`. Where nothing would show an exchange, only a card that was read as it was added is not.
-Task<bool> is_other_instance(EventLoop& loop, const SourceSnapshot& source, QueuedJob job,
-                             UnixTime read_unix_time);
+// Returns whether `source` may be a clone of the card of `job`. It always may on a drive where
+// nothing would show an exchange.
+Task<bool> is_other_instance(EventLoop& loop, const SourceSnapshot& source, QueuedJob job);
 
 }  // namespace larkspur

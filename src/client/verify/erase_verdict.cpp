@@ -4,6 +4,7 @@
 #include "client/mhl/tree_hasher.hpp"
 #include "client/verify/file_hashes.hpp"
 #include "client/verify/stored_challenges.hpp"
+#include "client/verify/suspend_monitor.hpp"
 #include "client/verify/verdict_log.hpp"
 #include "common/core/unicode.hpp"
 #include "common/core/units.hpp"
@@ -377,8 +378,15 @@ Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
 }
 
 Task<CheckOutcome> EraseVerdict::check_source(EraseEvidence& evidence) {
+  SuspendMonitor suspend_monitor(job_.get_loop());
   const CheckOutcome outcome = co_await run_checks(evidence);
   if (!outcome.has_passed()) co_return co_await renew_verdict(outcome);
+  if (suspend_monitor.has_suspended()) {
+    co_return co_await renew_verdict(
+        make_error(ErrorCode::kBusy,
+                   "the computer was suspended during the verification, so its proofs are "
+                   "outdated; repeat it"));
+  }
   evidence.listed_path = listed_path_;
   co_await publish_verdict(true);
   // This comes last, because the card or the catalog may have changed meanwhile.

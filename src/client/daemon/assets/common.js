@@ -60,9 +60,18 @@ export async function callApi(method, parameters = {}, signal = undefined) {
   return result;
 }
 
+// SAFE TO ERASE can end at any time, so it is not shown while an answer is overdue.
+function hideSafeLabels() {
+  if (!state?.jobs) return;
+  state = { ...state, jobs: state.jobs.map((job) => ({ ...job, safe_to_erase: false })) };
+  stateChanges.dispatchEvent(new Event("change"));
+}
+
 export async function refreshState() {
+  const timer = setTimeout(hideSafeLabels, 2000);
   state = await callApi("get-state", {}, AbortSignal.timeout(15_000))
     .catch((error) => ({ ...state, connection_error: error.message }));
+  clearTimeout(timer);
   stateChanges.dispatchEvent(new Event("change"));
 }
 

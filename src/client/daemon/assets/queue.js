@@ -129,8 +129,9 @@ function renderRates() {
     link ? 0 : bytes - (progress?.phase === "saving" ? progress.completed : 0);
   const unsent = active.reduce((sum, job) => sum + Math.max(countUnsentBytes(job), 0), 0);
   const isSending = rate > 0 && active.some((job) => job.progress?.phase === "saving" && job.progress.rate_per_s > 0);
+  const remainingS = Math.max(unsent / rate, ...active.map((job) => job.progress?.remaining_s ?? 0));
   getElement("rate-summary").textContent = formatRate(rate) +
-    (isSending ? ` · about ${formatDuration(unsent / rate)} left in all` : "");
+    (isSending ? ` · about ${formatDuration(remainingS)} left in all` : "");
   getElement("rate-peak").textContent = `peak ${formatRate(peak)}`;
 }
 
