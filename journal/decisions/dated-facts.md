@@ -14,7 +14,7 @@ and independent testers (models) then found further wrong labels at once. Some c
 | Proofs without the card | ask the holders whether they have the chunk; download it; store challenges | Stored challenges. A claim is no proof, and a download of 80 GB takes 107 minutes at 100 Mbit/s. Three challenges take 192 bytes for each chunk, and three more SHA-256 passes while the card is compared |
 | What ends the 15 minutes | a counter in `state.sqlite`; a row in `queue.sqlite`; a file | A file, whose deletion revokes it. Each team has its own `state.sqlite`, `rm` does not open the queue, and a deletion also works on a full disk. A check creates it before its first probe, so an event during the check counts too |
 | Whether each file is listed | follow the recorded edits; compare content | Content. The edits name only a directory above all removed entries, and a moved clip widened the card's path to the whole project, so any later removal made an intact card REMOVED |
-| A clone on a share, on Windows or on macOS | trust the samples; hash the card when it is added; always require the card; require it unless the job has read at once | The last. Trust was the known wrong verdict. A hash delays `queue add` by a whole read. Always requiring the card would end the check without it for most users, although a card that is copied as it is added cannot have been exchanged. An insertion id for those two systems would be better, but could not be tested |
+| A clone on a share, on Windows or on macOS | trust the samples; hash the card when it is added; always require the card; require it unless the job has read at once | Always require the card. Trust was the known wrong verdict, and a hash delays `queue add` by a whole read. The last option came first, because it keeps the check without the card for most users, but [a tester exchanged the card within its 10 s](../measurements/review-verdicts.md). An insertion id for those two systems would be better, but could not be tested |
 | The result in `ls` | keep the value `safe_to_erase`; rename it | `verified`. A script that erases on the old value relied on its withdrawal, so it must fail instead of silently losing that protection |
 
 ## What went wrong on the way

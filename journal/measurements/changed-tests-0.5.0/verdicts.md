@@ -37,3 +37,11 @@ and that this home's scan, removal or failed verification ends it. Unless a row 
 | `test_daemon_crashes` took a job as verified by `safe_to_erase` or `has_other_card` | It reads `verified_unix_time_s`, which covers both |
 | `test_page_verdicts` and `test_client_pages` | The same steps with the new labels and one click, and six new tests |
 | The checker's `P1.verified_holders` and its check of lookups took only a `verify` with the status 0 | They also take one that fails with `under_replicated`, which had the status 0 before. So they judge the same commands |
+
+## Review
+
+Checked by an independent tester (a model), who read the diff of each fault test above and of the checker. The replacements are as strict, given the new promise, with these remarks:
+
+- `test_archived_homes` had also lost its assertion on the path of the damage in `ls`. It has one again: an earlier release's result now names the whole project.
+- `test_job_gives_no_verdict_for_clone` adds its job while no daemon runs, and so missed a card that is read at once. `test_share_gets_a_clone_at_once` covers that.
+- The checker's conditions would also accept an under-replicated `verify --source`, which failed before. The test bed never passes `--source`.
