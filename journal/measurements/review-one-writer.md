@@ -17,6 +17,7 @@ without gaps and repeat identically, no restore, no failed command, and a refusa
 | One PostgreSQL server for each process, after | 477 | 12.2 s | Passed |
 | One shared PostgreSQL server, after | 451 | 13.5 s | Passed |
 | The rolling upgrade, after | 516 | 10.7 s | Passed |
+| SQLite, after: three of five replicas fail a minute apart, the set shrinks to three, and the writer fails three times | 1,369 | 13.3 s | Passed |
 
 ## Bugs
 
@@ -27,11 +28,11 @@ without gaps and repeat identically, no restore, no failed command, and a refusa
 | A replica that froze between the two rounds of a change delayed payments by 10.7 s | Each further promise starts another confirmation. The slowest payment takes 0.57 s (simulated) | `SetPolicyTest.MemberThatFreezesDuringChange*` |
 | The standby that lost an election waited 10 s for a paused replica, and meanwhile held each request for 4 s. With the 10 s for the paused writer, that exceeded a command's first 15 s | An election ends once a majority cannot promise any more | `OwnDatabaseTest.StandbyThatLosesTheElection*` |
 
-The mutation `no-replay` applies again, and its test fails on it. `test_status` failed because its forecast needs a payment in the last 8 epochs; see [the changed tests](changed-tests-0.5.0/one-writer.md).
+After the fixes, 1,000 seeds of each of the three campaigns of the log's model pass. The mutation `no-replay` applies again, and its test fails on it. `test_status` failed because its forecast needs a payment in the last 8 epochs; see [the changed tests](changed-tests-0.5.0/one-writer.md).
 
 ## Open, or not tried
 
 - A process that starts without `--standby`, or takes over without it, still undoes what a restore has lost, as released ones do.
 - A client waits 10 s for a paused writer, although a standby writes after about 6 s. Two silent endpoints can therefore fail a command's first call. Two standbys that split the votes beside a paused replica can still hold requests for 4 s. Both are from reading the code.
 - A writer that the replicas reach, but the clients do not, keeps its term.
-- Not tried: a stalled PostgreSQL disk, delayed links, a loss of unsynchronized writes, automatic changes of the set within a recorded history, and a rollback under old and new processes on one database.
+- Not tried: a stalled PostgreSQL disk, delayed links, a loss of unsynchronized writes, an automatic addition to the set within a recorded history, and a rollback under old and new processes on one database.

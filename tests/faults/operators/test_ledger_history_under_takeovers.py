@@ -172,6 +172,23 @@ def test_history_under_takeovers(stack: ExitStack, directory: Path, layout: str)
         network.run_command("check", "--connect", endpoint)
 
 
+def test_history_while_the_set_shrinks(stack: ExitStack, directory: Path) -> None:
+    """Three of five replicas fail one after another, and the writer fails around each change."""
+    network = start_network(stack, directory, None)
+    hosts = LedgerHosts(stack, network, "sqlite")
+
+    def count_members() -> int:
+        return int(network.run_command("status")["replica_count"])
+
+    with record_history(network) as history:
+        for index, writer_fault in enumerate(("old_disk", "pause")):
+            interrupt_replica(stack, network, index, ("kill", "pause")[index])
+            wait_until(lambda i=index: count_members() < REPLICA_COUNT - i, 120, "it is removed", 1)
+            hosts.inject_fault(writer_fault, history)
+        interrupt_replica(stack, network, 2, "kill")
+        hosts.inject_fault("destroy", history)
+
+
 def test_history_under_rolling_upgrade(stack: ExitStack, directory: Path) -> None:
     programs.PROGRAM_DIRECTORY = Path(os.environ["LAST_RELEASE_BIN"])
     network = start_network(stack, directory, stack.enter_context(run_postgresql()))
