@@ -28,3 +28,14 @@ def test_put_names_a_slow_source(client):
         "put", "--name", "stream", "--stdin-from-command", "--", "sh", "-c", script
     )
     assert saved["bottleneck"] == "source"
+
+
+def test_put_names_the_source_while_no_chunk_is_in_flight(client):
+    """Each burst reaches --bwlimit for about 2 s, and the source then stalls for about 6 s."""
+    script = "for _ in 1 2; do head -c 4M /dev/urandom; sleep 8; done"
+    options = ("--name", "bursts", "--bwlimit", "2M", "--progress", "json", "--json")
+    put = client.build_command("put", *options, "--stdin-from-command", "--", "sh", "-c", script)
+    process = subprocess.run(put, capture_output=True, check=True)
+    events = [json.loads(line) for line in process.stderr.splitlines() if line.startswith(b"{")]
+    assert "source" in [event["bottleneck"] for event in events]
+    assert json.loads(process.stdout)["bottleneck"] == "source"

@@ -113,7 +113,9 @@ std::optional<Duration> TransferWindow::estimate_transfer_duration() const {
 }
 
 std::optional<Bottleneck> TransferWindow::get_present_bottleneck() const {
-  return stages_.count_chunks() > 0 ? detector_.get_present_bottleneck() : std::nullopt;
+  const std::optional<Bottleneck> bottleneck = detector_.get_present_bottleneck();
+  const bool waits_for_source = bottleneck == Bottleneck::kSource && count_announced_chunks() > 0;
+  return stages_.count_chunks() > 0 || waits_for_source ? bottleneck : std::nullopt;
 }
 
 TransferReport TransferWindow::make_report() const {
@@ -185,7 +187,8 @@ Task<> TransferWindow::sample_link() {
 
 Task<> TransferWindow::sample_bottleneck() {
   while (true) {
-    co_await stages_.wait_for_chunk();
+    // The time in which a stalled source leaves every stage empty counts too.
+    if (count_announced_chunks() == 0) co_await stages_.wait_for_chunk();
     const TimePoint start_time = loop_.get_time();
     co_await sleep_for(loop_, kBottleneckInterval);
     const Duration interval = loop_.get_time() - start_time;
