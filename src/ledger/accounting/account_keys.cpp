@@ -1,5 +1,8 @@
 #include "ledger/accounting/account_keys.hpp"
 
+#include <map>
+#include <set>
+
 #include "ledger/accounting/accounts.hpp"
 #include "ledger/accounting/restore.hpp"
 
@@ -10,14 +13,31 @@ namespace {
 constexpr int64_t kMaxGeneration = 100;
 
 // A key without a row is generation 0 of its own account.
-Result<AccountKey> look_up_key(Connection& connection, const PublicKey& public_key) {
+Result<std::vector<AccountKey>> look_up_keys(Connection& connection,
+                                             std::span<const PublicKey> public_keys) {
   ASSIGN_OR_RETURN(
-      const auto row,
-      connection.find_row("SELECT account, generation FROM account_keys WHERE public_key = $1",
-                          {public_key}));
-  if (!row) return AccountKey{{public_key}, public_key};
-  ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text((*row)[0].get_text()));
-  return AccountKey{account, public_key, (*row)[1].get_integer()};
+      const auto rows,
+      connection.query_by_keys(
+          "SELECT public_key, account, generation FROM account_keys WHERE public_key IN {}",
+          sql::Row(public_keys.begin(), public_keys.end())));
+  std::map<PublicKey, AccountKey> stored_keys;
+  for (const sql::Row& row : rows) {
+    ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(row[1].get_text()));
+    const auto public_key = row[0].get_id<PublicKey>();
+    stored_keys.emplace(public_key, AccountKey{account, public_key, row[2].get_integer()});
+  }
+  std::vector<AccountKey> keys;
+  for (const PublicKey& public_key : public_keys) {
+    const auto found = stored_keys.find(public_key);
+    keys.push_back(found == stored_keys.end() ? AccountKey{{public_key}, public_key}
+                                              : found->second);
+  }
+  return keys;
+}
+
+Result<AccountKey> look_up_key(Connection& connection, const PublicKey& public_key) {
+  ASSIGN_OR_RETURN(const auto keys, look_up_keys(connection, {&public_key, 1}));
+  return keys.front();
 }
 
 Result<> check_rotation_allowed(Connection& connection, const AccountId& account) {
@@ -62,27 +82,49 @@ Result<bool> is_team_account(Connection& connection, const AccountId& account) {
   return row.has_value();
 }
 
-Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& public_key) {
-  ASSIGN_OR_RETURN(AccountKey key, look_up_key(connection, public_key));
-  ASSIGN_OR_RETURN(const bool is_team, is_team_account(connection, key.account));
-  if (is_team) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "a team's own key is no credential; each member uses that of their account");
-  }
+Result<std::vector<Result<AccountKey>>> resolve_callers(Connection& connection,
+                                                        std::span<const PublicKey> public_keys) {
+  ASSIGN_OR_RETURN(const auto keys, look_up_keys(connection, public_keys));
+  sql::Row names;
+  for (const AccountKey& key : keys) names.emplace_back(key.account.to_text());
   ASSIGN_OR_RETURN(
-      const auto newer_key,
-      connection.find_row("SELECT 1 FROM account_keys WHERE account = $1 AND generation > $2",
-                          {key.account.to_text(), key.generation}));
-  if (!newer_key) return key;
-  return make_error(ErrorCode::kPermissionDenied,
-                    "`larkspur key rotate` has replaced this secret; run `larkspur init "
-                    "--recovery-key` with the new recovery kit, or repeat an interrupted rotation");
+      const auto team_rows,
+      connection.query_by_keys("SELECT account FROM team_counters WHERE account IN {}", names));
+  std::set<std::string> team_names;
+  for (const sql::Row& row : team_rows) team_names.insert(row[0].get_text());
+  ASSIGN_OR_RETURN(
+      const auto generation_rows,
+      connection.query_by_keys(
+          "SELECT account, MAX(generation) FROM account_keys WHERE account IN {} GROUP BY account",
+          names));
+  std::map<std::string, int64_t> newest_generations;
+  for (const sql::Row& row : generation_rows)
+    newest_generations[row[0].get_text()] = row[1].get_integer();
+
+  std::vector<Result<AccountKey>> callers(keys.begin(), keys.end());
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const std::string& name = names[index].get_text();
+    if (team_names.contains(name)) {
+      callers[index] =
+          make_error(ErrorCode::kPermissionDenied,
+                     "a team's own key is no credential; each member uses that of their account");
+    } else if (newest_generations[name] > keys[index].generation) {
+      callers[index] = make_error(
+          ErrorCode::kPermissionDenied,
+          "`larkspur key rotate` has replaced this secret; run `larkspur init "
+          "--recovery-key` with the new recovery kit, or repeat an interrupted rotation");
+    }
+  }
+  return callers;
 }
 
-Result<AccountKey> resolve_owner(Connection& connection, const PublicKey& public_key,
-                                 bool is_rotated_key) {
-  ASSIGN_OR_RETURN(AccountKey key, resolve_caller(connection, public_key));
-  if (!is_rotated_key || key.generation > 0) return key;
+Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& public_key) {
+  ASSIGN_OR_RETURN(const auto callers, resolve_callers(connection, {&public_key, 1}));
+  return callers.front();
+}
+
+Result<> check_rotation_known(const AccountKey& key, bool is_rotated_key) {
+  if (!is_rotated_key || key.generation > 0) return {};
   return make_error(
       ErrorCode::kNotFound,
       "the ledger lacks the `larkspur key rotate` that created this secret, as after a restore "

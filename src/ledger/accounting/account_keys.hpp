@@ -16,10 +16,11 @@ Result<bool> is_team_account(Connection& connection, const AccountId& account);
 // Returns the account for which `public_key` acts, or kPermissionDenied if the key was replaced or
 // is that of a team, which every former member has.
 Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& public_key);
-// The same, but returns kNotFound if `is_rotated_key` and the ledger tables lack the rotation to
-// that key.
-Result<AccountKey> resolve_owner(Connection& connection, const PublicKey& public_key,
-                                 bool is_rotated_key);
+// The same for each of `public_keys`, with a constant number of statements.
+Result<std::vector<Result<AccountKey>>> resolve_callers(Connection& connection,
+                                                        std::span<const PublicKey> public_keys);
+// Returns kNotFound if `is_rotated_key` and the ledger tables lack the rotation to `key`.
+Result<> check_rotation_known(const AccountKey& key, bool is_rotated_key);
 
 // Makes `new_key` the credential of `account` instead of `caller`, and returns false if it is that
 // already. Fails with kAccountFrozen, because a frozen account's `caller` may be stolen.

@@ -6,8 +6,8 @@ Result<std::vector<Result<PayerState>>> find_payers(Connection& connection,
                                                     std::span<const Credential> credentials) {
   std::vector<Result<PayerState>> payers;
   sql::Row names;
-  for (const Credential& credential : credentials) {
-    const Result<Actor> actor = resolve_actor(connection, credential);
+  ASSIGN_OR_RETURN(const auto actors, resolve_actors(connection, credentials));
+  for (const Result<Actor>& actor : actors) {
     if (actor) names.emplace_back(actor->account.to_text());
     payers.push_back(actor ? Result<PayerState>(PayerState{*actor})
                            : std::unexpected(actor.error()));

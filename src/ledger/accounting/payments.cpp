@@ -171,12 +171,7 @@ class GroupCharge {
         unix_time_s_(unix_time_s) {}
 
   // A refused batch changes nothing.
-  Result<BatchOutcome> add_batch(const PaymentBatch& batch) {
-    Actor actor{{batch.payer, {}}, batch.payer};
-    // The roster may have changed since the request arrived.
-    if (batch.member) {
-      ASSIGN_OR_RETURN(actor, resolve_actor(connection_, *batch.member));
-    }
+  Result<BatchOutcome> add_batch(const PaymentBatch& batch, const Actor& actor) {
     const Result<> permission = actor.check_role(wire::TEAM_ROLE_WRITER, "a payment");
     ContentIndex index = contents_.select_orders(batch.orders);
     std::map<size_t, std::vector<Payment>> new_payments;  // By label.
@@ -308,8 +303,10 @@ Result<std::vector<Result<BatchOutcome>>> charge_batches(Connection& connection,
   std::vector<PaymentOrder> orders;
   sql::Row payers;
   std::vector<UnconfirmedPayment> saved_payments;
+  std::vector<Credential> credentials;
   int64_t unix_time_s = 0;
   for (const PaymentBatch& batch : batches) {
+    if (batch.member) credentials.push_back(*batch.member);
     std::ranges::copy(batch.orders, std::back_inserter(orders));
     payers.emplace_back(batch.payer.to_text());
     std::ranges::copy(batch.saved_payments, std::back_inserter(saved_payments));
@@ -318,11 +315,18 @@ Result<std::vector<Result<BatchOutcome>>> charge_batches(Connection& connection,
   RETURN_IF_ERROR(confirm_payments(connection, saved_payments));
   ASSIGN_OR_RETURN(ContentIndex contents, ContentIndex::load(connection, orders));
   ASSIGN_OR_RETURN(AccountMap accounts, find_accounts(connection, payers));
+  // A roster may have changed since its request arrived.
+  ASSIGN_OR_RETURN(const auto members, resolve_actors(connection, credentials));
   GroupCharge charge(connection, std::move(contents), std::move(accounts), unix_time_s);
   std::vector<Result<BatchOutcome>> outcomes;
   outcomes.reserve(batches.size());
-  for (const PaymentBatch& batch : batches) {
-    const Result<BatchOutcome>& outcome = outcomes.emplace_back(charge.add_batch(batch));
+  for (auto member = members.begin(); const PaymentBatch& batch : batches) {
+    const Result<Actor> actor = batch.member ? *member++ : Actor{{batch.payer, {}}, batch.payer};
+    if (!actor) {
+      outcomes.emplace_back(std::unexpected(actor.error()));
+      continue;
+    }
+    const Result<BatchOutcome>& outcome = outcomes.emplace_back(charge.add_batch(batch, *actor));
     // Unlike a refusal, a failed statement may have ended the transaction.
     if (!outcome && is_temporary(outcome.error().code)) return std::unexpected(outcome.error());
   }

@@ -1,5 +1,7 @@
 #include "ledger/accounting/team_access.hpp"
 
+#include <set>
+
 #include "common/rpc/catalog_rpc.hpp"
 #include "ledger/accounting/accounts.hpp"
 
@@ -13,36 +15,33 @@ constexpr int64_t kMemberQuotaPerChunk = kEntryQuotaPerChunk / 2;
 // An addition pays for at least a manifest chunk and its mirror.
 static_assert(2 * kMemberQuotaPerChunk >= kMaxCatalogValueSize + kEntryOverhead);
 
-}  // namespace
+// By the team's name. The default value is that of a team without a roster.
+using RosterMap = std::map<std::string, Result<StoredRoster>>;
 
-Result<StoredRoster> read_roster(Connection& connection, const AccountId& team) {
-  ASSIGN_OR_RETURN(const auto row,
-                   connection.find_row("SELECT roster, min_version FROM teams JOIN team_counters "
-                                       "USING (account) WHERE account = $1",
-                                       {team.to_text()}));
+Result<StoredRoster> decode_roster(const sql::Row& row) {
   StoredRoster stored;
-  if (!row) return stored;
-  ASSIGN_OR_RETURN(stored.envelope, parse_message<wire::Signed>((*row)[0].get_bytes()));
+  ASSIGN_OR_RETURN(stored.envelope, parse_message<wire::Signed>(row[1].get_bytes()));
   ASSIGN_OR_RETURN(stored.roster, parse_message<wire::TeamRoster>(stored.envelope.body()));
-  const int64_t min_version = (*row)[1].get_integer();
+  const int64_t min_version = row[2].get_integer();
   stored.is_outdated = stored.roster.version() < std::abs(min_version);
   stored.admits_owners = min_version < 0;
   return stored;
 }
 
-// The sign of `min_version` stores it, so that a further lost roster resets it.
-Result<> admit_owners(Connection& connection, const std::string& account) {
-  return connection.execute(
-      "UPDATE team_counters SET min_version = -ABS(min_version) WHERE account = $1", {account});
+Result<RosterMap> read_rosters(Connection& connection, const std::set<AccountId>& teams) {
+  sql::Row names;
+  for (const AccountId& team : teams) names.emplace_back(team.to_text());
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_by_keys("SELECT account, roster, min_version FROM teams JOIN "
+                                            "team_counters USING (account) WHERE account IN {}",
+                                            names));
+  RosterMap rosters;
+  for (const sql::Row& row : rows) rosters[row[0].get_text()] = decode_roster(row);
+  return rosters;
 }
 
-Result<Actor> resolve_actor(Connection& connection, const Credential& credential) {
-  ASSIGN_OR_RETURN(const AccountKey key,
-                   resolve_owner(connection, credential.public_key, credential.is_rotated_key));
-  if (credential.team.empty()) return Actor{key, key.account};
-  ASSIGN_OR_RETURN(const auto team_key, parse_id<PublicKey>(credential.team, "team"));
-  const AccountId team{team_key};
-  ASSIGN_OR_RETURN(const StoredRoster stored, read_roster(connection, team));
+Result<Actor> resolve_member(const AccountKey& key, const Account& own_account,
+                             const AccountId& team, const StoredRoster& stored) {
   const wire::TeamMember* member = find_member(stored.roster, key.account);
   if (stored.is_outdated &&
       !(stored.admits_owners && member != nullptr && member->role() == wire::TEAM_ROLE_OWNER)) {
@@ -58,8 +57,7 @@ Result<Actor> resolve_actor(Connection& connection, const Credential& credential
                       key.account.to_text(), team.to_text());
   }
   // The key of a frozen account may be stolen.
-  ASSIGN_OR_RETURN(const auto own_account, find_account(connection, key.account.to_text()));
-  if (own_account && own_account->is_frozen) RETURN_IF_ERROR(check_spendable(*own_account, {}));
+  if (own_account.is_frozen) RETURN_IF_ERROR(check_spendable(own_account, {}));
   return Actor{key,
                team,
                member->role(),
@@ -67,6 +65,56 @@ Result<Actor> resolve_actor(Connection& connection, const Credential& credential
                member->number(),
                get_generation(stored.roster),
                stored.roster.version()};
+}
+
+}  // namespace
+
+Result<StoredRoster> read_roster(Connection& connection, const AccountId& team) {
+  ASSIGN_OR_RETURN(RosterMap rosters, read_rosters(connection, {team}));
+  return rosters[team.to_text()];
+}
+
+// The sign of `min_version` stores it, so that a further lost roster resets it.
+Result<> admit_owners(Connection& connection, const std::string& account) {
+  return connection.execute(
+      "UPDATE team_counters SET min_version = -ABS(min_version) WHERE account = $1", {account});
+}
+
+Result<Actor> resolve_actor(Connection& connection, const Credential& credential) {
+  ASSIGN_OR_RETURN(const auto actors, resolve_actors(connection, {&credential, 1}));
+  return actors.front();
+}
+
+Result<std::vector<Result<Actor>>> resolve_actors(Connection& connection,
+                                                  std::span<const Credential> credentials) {
+  std::vector<PublicKey> public_keys(credentials.size());
+  std::ranges::transform(credentials, public_keys.begin(), &Credential::public_key);
+  ASSIGN_OR_RETURN(const auto keys, resolve_callers(connection, public_keys));
+  std::set<AccountId> teams;
+  sql::Row member_names;
+  for (size_t index = 0; index < credentials.size(); ++index) {
+    if (credentials[index].team.empty() || !keys[index]) continue;
+    if (const auto team_key = parse_id<PublicKey>(credentials[index].team, "team"))
+      teams.insert({*team_key});
+    member_names.emplace_back(keys[index]->account.to_text());
+  }
+  ASSIGN_OR_RETURN(RosterMap rosters, read_rosters(connection, teams));
+  ASSIGN_OR_RETURN(AccountMap member_accounts, find_accounts(connection, member_names));
+
+  const auto resolve_credential = [&](size_t index) -> Result<Actor> {
+    const Credential& credential = credentials[index];
+    ASSIGN_OR_RETURN(const AccountKey key, keys[index]);
+    RETURN_IF_ERROR(check_rotation_known(key, credential.is_rotated_key));
+    if (credential.team.empty()) return Actor{key, key.account};
+    ASSIGN_OR_RETURN(const auto team_key, parse_id<PublicKey>(credential.team, "team"));
+    const AccountId team{team_key};
+    const Result<StoredRoster>& stored = rosters[team.to_text()];
+    if (!stored) return std::unexpected(stored.error());
+    return resolve_member(key, member_accounts[key.account.to_text()], team, *stored);
+  };
+  std::vector<Result<Actor>> actors;
+  while (actors.size() < credentials.size()) actors.push_back(resolve_credential(actors.size()));
+  return actors;
 }
 
 Result<wire::TeamState::Spending> get_spending(Connection& connection, const AccountId& team,

@@ -55,6 +55,10 @@ Result<> admit_owners(Connection& connection, const std::string& account);
 // Returns kPermissionDenied for a team of which the caller is no member, and kUnavailable while its
 // roster is outdated.
 Result<Actor> resolve_actor(Connection& connection, const Credential& credential);
+// The same for each of `credentials`, with a constant number of statements. The outer error is that
+// of a statement, and an inner one is a refusal.
+Result<std::vector<Result<Actor>>> resolve_actors(Connection& connection,
+                                                  std::span<const Credential> credentials);
 
 // Returns what counts against the budget of `member`. That includes all payments that a restore has
 // recovered from the nodes, because their proofs name no member, and it may have lost a membership.

@@ -269,8 +269,8 @@ Result<wire::UpdateTeamResponse> update_team(Connection& connection, const Publi
   ASSIGN_OR_RETURN(const auto team_key, parse_id<PublicKey>(roster.team(), "team"));
   const AccountId team{team_key};
   const Credential credential{caller, roster.team(), request.is_rotated_key()};
-  ASSIGN_OR_RETURN(const AccountKey author,
-                   resolve_owner(connection, caller, request.is_rotated_key()));
+  ASSIGN_OR_RETURN(const AccountKey author, resolve_caller(connection, caller));
+  RETURN_IF_ERROR(check_rotation_known(author, request.is_rotated_key()));
   ASSIGN_OR_RETURN(const StoredRoster stored, read_roster(connection, team));
   const wire::TeamRoster& previous = stored.roster;
   wire::UpdateTeamResponse response;

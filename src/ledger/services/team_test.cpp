@@ -1,7 +1,11 @@
+#include <deque>
+
 #include "common/rpc/catalog_rpc.hpp"
+#include "common/rpc/ledger_client.hpp"
 #include "common/rpc/team_rpc.hpp"
 #include "common/rpc/wallet_rpc.hpp"
 #include "ledger/accounting/node_scan.hpp"
+#include "ledger/accounting/payments.hpp"
 #include "ledger/accounting/teams.hpp"
 #include "ledger/services/ledger_fixture.hpp"
 
@@ -213,6 +217,113 @@ TEST_F(TeamServiceTest, RestrictionInFrozenTeamHasRecord) {
   roster.mutable_members(1)->set_role(wire::TEAM_ROLE_READER);
   EXPECT_EQ(update_roster(), true);
   EXPECT_EQ(call_team(payer, wire::SyncCatalogRequest()).value().records_size(), 2);
+}
+
+TEST_F(TeamServiceTest, OutdatedRosterRefusesNoOtherBatchOfItsTransaction) {
+  const int64_t unix_time_s = to_unix_seconds(ledger_host.loop.get_unix_time());
+  const accounting::PaymentOrder order{compute_chunk_address("content"), Amount{100}};
+  std::vector<accounting::PaymentBatch> batches = {
+      {{team_key.public_key}, "team", unix_time_s, {order}},
+      {{payer}, "own", unix_time_s, {order}}};
+  batches[0].member = accounting::Credential{writer, team};
+  change_database(&sql::Connection::execute, "UPDATE team_counters SET min_version = $1",
+                  sql::Row{roster.version() + 1});
+  change_database([&](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(const auto outcomes, accounting::charge_batches(connection, batches));
+    EXPECT_THAT(outcomes.at(0), fails_with(kUnavailable));
+    EXPECT_THAT(outcomes.at(1), succeeds());
+    return {};
+  });
+  EXPECT_EQ(get_balance(payer), kBalance - 10'000 - 100);
+}
+
+// Records what concurrent callers are told.
+class ConcurrentPayersTest : public TeamServiceTest {
+ protected:
+  struct Caller {
+    PublicKey key;
+    bool uses_team = false;
+    std::set<std::string> charged_addresses{};
+    std::set<ErrorCode> errors{};
+
+    int64_t get_charged_amount() const { return 300 * std::ssize(charged_addresses); }
+  };
+
+  Task<> pay_batch(Caller& caller, wire::PayRequest request, Duration delay) {
+    co_await sleep_for(caller_host.loop, delay);
+    if (caller.uses_team) request.set_team(team);
+    sim::Process process(world, world.add_host(), caller.key, std::nullopt);
+    LedgerClient client(process.context, process.transport, world.get_config());
+    const auto response = co_await client.call(request, 1min);
+    if (!response) {
+      caller.errors.insert(response.error().code);
+      co_return;
+    }
+    EXPECT_GE(response->balance(), 0);
+    for (int index = 0; index < request.chunks_size(); ++index) {
+      const wire::PaymentResult& result = response->results(index);
+      const std::string& address = request.chunks(index).address();
+      const std::string proof = result.proof().SerializeAsString();
+      EXPECT_TRUE(result.has_proof());
+      EXPECT_EQ(proofs.try_emplace(address, proof).first->second, proof);
+      if (result.is_charged()) caller.charged_addresses.insert(address);
+    }
+  }
+
+  std::map<std::string, std::string> proofs;  // By address.
+};
+
+TEST_F(ConcurrentPayersTest, BalancesEqualTheReportedChargesDespiteRestartsAndARemoval) {
+  const PublicKey removed_member = create_payer(0);
+  add_member(removed_member, wire::TEAM_ROLE_WRITER);
+  ASSERT_THAT(update_roster(), succeeds());
+  std::array callers = {Caller{writer, true},           Caller{payer, true},
+                        Caller{removed_member, true},   Caller{create_payer(2000)},
+                        Caller{create_payer(kBalance)}, Caller{create_payer(0), true}};
+  std::deque<Task<>> payments;
+  for (int round = 0; round < 40; ++round) {
+    const wire::PayRequest shared_batch = make_batch(1);
+    wire::PayRequest invalid_batch = make_batch(1);
+    invalid_batch.mutable_chunks(0)->set_address("short");
+    payments.emplace_back(pay_batch(callers[4], invalid_batch, round / 5 * 100ms)).start();
+    for (Caller& caller : callers) {
+      wire::PayRequest batch = make_batch(round % 2);
+      batch.mutable_chunks()->MergeFrom(shared_batch.chunks());
+      // The second request is a repetition that overlaps the first.
+      for (const Duration delay : {0ms, 3ms})
+        payments.emplace_back(pay_batch(caller, batch, round / 5 * 100ms + delay)).start();
+    }
+  }
+  ASSERT_TRUE(world.run_until([&] { return !proofs.empty(); }, 10s));
+  start_ledger();
+  remove_writer();
+  start_ledger();
+  ASSERT_TRUE(
+      world.run_until([&] { return std::ranges::all_of(payments, &Task<>::is_done); }, 2min));
+
+  size_t charged_count = 0;
+  for (const Caller& caller : callers) charged_count += caller.charged_addresses.size();
+  // A member who is removed between a charge and its repetition gets no answer for it.
+  const int64_t team_balance = call_team(payer, wire::OpenAccountRequest()).value().balance();
+  const int64_t unreported_amount = 10'000 - team_balance - callers[0].get_charged_amount() -
+                                    callers[1].get_charged_amount() -
+                                    callers[2].get_charged_amount();
+  const std::string member_name = AccountId{removed_member}.to_text();
+  EXPECT_GE(team_balance, 0);
+  EXPECT_EQ(
+      callers[2].get_charged_amount() + unreported_amount,
+      query_integer("SELECT spent_amount FROM team_members WHERE member = '" + member_name + "'"));
+  EXPECT_EQ(get_totals().payment_count(), charged_count + unreported_amount / 300);
+  EXPECT_LE(callers[0].get_charged_amount(), 1000);
+  EXPECT_EQ(call_team(writer, wire::OpenAccountRequest()).value().remaining_budget(),
+            1000 - callers[0].get_charged_amount());
+  EXPECT_EQ(get_balance(callers[3].key), 2000 - callers[3].get_charged_amount());
+  EXPECT_EQ(get_balance(callers[4].key), kBalance - callers[4].get_charged_amount());
+  EXPECT_THAT(callers[0].errors, testing::Contains(kSpendingLimit));
+  EXPECT_THAT(callers[2].errors, testing::Contains(kPermissionDenied));
+  EXPECT_THAT(callers[3].errors, testing::ElementsAre(kInsufficientFunds));
+  EXPECT_THAT(callers[4].errors, testing::ElementsAre(kProtocolError));
+  EXPECT_THAT(callers[5].errors, testing::ElementsAre(kPermissionDenied));
 }
 
 }  // namespace
