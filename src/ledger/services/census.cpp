@@ -82,7 +82,8 @@ void summarize_bands(const NodeSnapshot& snapshot, Answers& answers) {
 }
 
 Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network_files,
-                            RecordPtr listed, Answers& answers) {
+                            RecordPtr listed, bool should_pause, Answers& answers) {
+  if (should_pause) co_await context.yield_to_payments();
   const Destination destination = get_destination(*listed);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_rpc(context.transport, destination,
                                                           wire::GetUsageRequest(), kCallOptions));
@@ -295,7 +296,9 @@ Task<Result<wire::Census>> Census::run_census() {
   CO_ASSIGN_OR_RETURN(const auto departed_ids,
                       co_await context_.read_database(accounting::list_departed_nodes));
   const auto inspect = [&](RecordPtr record) {
-    return inspect_node(context_, network_files_, std::move(record), answers);
+    // Without either, each payment in progress waits for lookups until this run has ended.
+    const bool should_pause = snapshot_ || listing_;
+    return inspect_node(context_, network_files_, std::move(record), should_pause, answers);
   };
   // Lookups omit a node that is leaving, and can fail in an outage. The known nodes do not.
   NodeMap nodes;

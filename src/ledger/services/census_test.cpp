@@ -1,5 +1,6 @@
 #include "common/rpc/forwarding_transport.hpp"
 #include "common/rpc/inspection_rpc.hpp"
+#include "common/rpc/ledger_command.hpp"
 #include "ledger/services/network_fixture.hpp"
 
 namespace larkspur::ledger {
@@ -47,6 +48,46 @@ TEST_F(NetworkTest, CensusIgnoresOwnRecordWithAnotherSubnet) {
     world.run_for(8min);
     EXPECT_EQ(get_summary(liar.identity.id).state(), is_true_subnet ? "leaving" : "active");
   }
+}
+
+// Delays the census by minutes, as a large network does. One node exchanges no network file.
+class StalledNodeTransport final : public ForwardingTransport {
+ public:
+  StalledNodeTransport(sim::Process& process, const PublicKey& stalled_key)
+      : ForwardingTransport(process.transport), process_(process), stalled_key_(stalled_key) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message message,
+                                CallOptions options) override {
+    if (is_any_of<wire::GetUsageRequest>(method)) co_await sleep_for(process_.context.loop, 5min);
+    if (is_any_of<wire::ExchangeNetworkFileRequest>(method) && destination.key == stalled_key_) {
+      co_await sleep_for(process_.context.loop, options.timeout);
+      co_return make_error(ErrorCode::kTimeout, "the node has stalled");
+    }
+    co_return co_await process_.transport.call(destination, method, std::move(message), options);
+  }
+
+ private:
+  sim::Process& process_;
+  PublicKey stalled_key_;
+};
+
+TEST_F(NetworkTest, RestartedLedgerPaysBeforeItsCensusDespiteAStalledNode) {
+  start_nodes(5);
+  world.run_for(1min);
+  nodes.clear();
+  for (const sim::NodeHost& host : hosts) nodes.push_back(host.identity);
+  StalledNodeTransport transport(ledger_process, nodes.front().key_pair.public_key);
+  const NetworkContext& context = ledger_process.context;
+  ledger.reset();
+  ledger.emplace(NetworkContext{context, context.network, transport, context.records},
+                 world.get_ledger_key_pair(), database, ledger_options);
+  const wire::PayRequest request = make_batch(1);
+  const TimePoint deadline = context.loop.get_time() + 10s;
+  Result<wire::PayResponse> response = call(payer, request);
+  while (!response && context.loop.get_time() < deadline) response = call(payer, request);
+  EXPECT_THAT(response, succeeds());
+  EXPECT_TRUE(response && response->results(0).is_charged());
+  ledger.reset();
 }
 
 // Five of eight nodes have just failed.

@@ -26,9 +26,8 @@ Task<Result<>> search_range(GroupFinder& finder, AddressRange range, NodeMap& no
   }
 }
 
-Task<> visit_node(const Context& context, NodeRegistry& registry, RecordPtr record,
-                  const NodeVisitor& visit, int64_t& failed_count) {
-  co_await context.yield_to_payments();
+Task<> visit_node(NodeRegistry& registry, RecordPtr record, const NodeVisitor& visit,
+                  int64_t& failed_count) {
   auto result = co_await registry.adopt_certificates({record});
   if (result) result = co_await visit(record);
   if (!result) ++failed_count;
@@ -86,7 +85,7 @@ Task<int64_t> visit_nodes(const Context& context, NodeRegistry& registry, const 
   TaskScope visits(context.loop);
   for (const auto& [id, record] : nodes) {
     co_await visits.wait_until_fewer_than(concurrency);
-    visits.spawn(visit_node(context, registry, record, visit, failed_count));
+    visits.spawn(visit_node(registry, record, visit, failed_count));
   }
   co_await visits.wait_for_all();
   co_return failed_count;

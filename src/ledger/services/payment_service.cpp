@@ -214,7 +214,7 @@ Task<Result<>> PaymentService::compute_prices(std::vector<QuotedChunk> chunks, P
   const bool may_charge =
       !lookups.empty() || std::ranges::any_of(prices, &Result<Amount>::has_value);
   if (is_before_census && may_charge)
-    lookups.push_back(run_with_timeout(context_.loop, kLookupTimeout, exchange_network_file()));
+    lookups.push_back(run_with_timeout(context_.loop, kLookupTimeout, wait_for_network_file()));
   for (const Result<>& result : co_await gather(context_.loop, std::move(lookups))) {
     if (!result && is_before_census)
       co_return make_busy_error("the ledger has not found the close groups yet");
@@ -230,12 +230,16 @@ Task<Result<bool>> PaymentService::lacks_census() {
   co_return has_seen_node_ && !census_.get_snapshot();
 }
 
-Task<Result<>> PaymentService::exchange_network_file() {
-  const Semaphore::Permit lock = co_await exchange_mutex_.acquire();
+Task<Result<>> PaymentService::wait_for_network_file() {
+  if (!has_exchanged_file_ && file_exchanges_.get_task_count() == 0)
+    file_exchanges_.spawn(exchange_network_file());
+  co_await file_exchanges_.wait_for_all();
   if (has_exchanged_file_) co_return {};
-  CO_RETURN_IF_ERROR(co_await exchange_with_random_group(context_, network_files_));
-  has_exchanged_file_ = true;
-  co_return {};
+  co_return make_error(ErrorCode::kNetworkUnreachable, "no node has exchanged the network file");
+}
+
+Task<> PaymentService::exchange_network_file() {
+  has_exchanged_file_ = (co_await exchange_with_random_group(context_, network_files_)).has_value();
 }
 
 Task<Result<>> PaymentService::reprice_after_lookup(std::shared_ptr<const PricingInput> input,

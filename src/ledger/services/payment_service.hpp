@@ -1,6 +1,5 @@
 #pragma once
 
-#include "common/core/semaphore.hpp"
 #include "ledger/services/beacon_service.hpp"
 #include "ledger/services/census.hpp"
 #include "ledger/services/payment_request.hpp"
@@ -42,7 +41,9 @@ class PaymentService {
                                       bool needs_member_prices, Result<Amount>& price,
                                       Permits permits);
   // Before the first census, this alone tells an older database of a `replica force`.
-  Task<Result<>> exchange_network_file();
+  Task<Result<>> wait_for_network_file();
+  // Outlasts the requests that wait for it, since one silent node delays it beyond their timeout.
+  Task<> exchange_network_file();
   Task<Result<SignerMap>> find_signers(const std::vector<QuotedChunk>& chunks);
   Task<Result<>> adopt_group(ChunkAddress address);
 
@@ -51,7 +52,6 @@ class PaymentService {
   const BeaconService& beacons_;
   const Census& census_;
   NetworkFileExchange& network_files_;
-  Semaphore exchange_mutex_{context_.loop, 1};
   bool has_exchanged_file_ = false;
   bool has_seen_node_ = false;
   RequestGroups<SerializedPayment, Result<PaymentRequest>> request_reads_;
@@ -59,6 +59,7 @@ class PaymentService {
   RequestGroups<accounting::PaymentBatch, Result<accounting::BatchOutcome>> charges_;
   RequestGroups<Slice, Prices> pricings_;
   RequestGroups<PaymentReceipt, std::string> encodings_;
+  TaskScope file_exchanges_{context_.loop};
 };
 
 }  // namespace larkspur::ledger
