@@ -65,5 +65,5 @@ Single runs of 12 s, on 16 reserved cores of a machine whose other cores were sa
 
 In the third step's overload, at 6,700 payments a second, the cores went to: verifying quotes 2.0, the event loop 0.74, ranking signers 0.67, the writer 0.62, reads 0.39, and signing 0.13.
 At 10,000 a second the ledger uses 6.5 of its 8 cores, and its five compute threads are nearly full. Batch verification and a cheaper ranking would come next.
-A team's member still costs about eight statements in the write transaction. PostgreSQL was not profiled.
-Its sessions were mostly idle in a transaction, which points to round trips: `find_payers` still runs three statements for each request.
+A team's member still costs up to two statements in the write transaction, for its budget.
+[A later review](../measurements/review-shared-payments.md) measured the outage, and removed the statements that each request ran to resolve its payer.
