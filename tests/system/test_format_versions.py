@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness.archived_network import FIXTURE_DIRECTORY, extract_network, update_json_file
+from harness.archived_reports import check_report
 from harness.devnet import Client, fetch_node_page, list_stored_addresses
 from harness.footage import MIB, describe_tree, write_clips
 from harness.formats import (
@@ -25,7 +26,9 @@ from harness.formats import (
 from harness.programs import build_command, run_json_command
 
 ARCHIVE_NAMES = sorted(path.name for path in FIXTURE_DIRECTORY.glob("*.tar.xz"))
-NEWER_VERSION = 9
+NEWER_VERSION = 10
+# The version of a link or a recovery key is one digit.
+NEWER_DIGIT = 9
 
 
 @pytest.fixture
@@ -109,9 +112,8 @@ def assert_uploads(client, expected_uploads):
     """Ignores the order, and the members that release 0.1.0 did not print."""
 
     def normalize_entries(entries):
-        return sorted(
-            json.dumps(entry | {"id": 0, "verdict": 0}, sort_keys=True) for entry in entries
-        )
+        later_members = {"id": 0, "project_id": 0, "verdict": 0}
+        return sorted(json.dumps(entry | later_members, sort_keys=True) for entry in entries)
 
     entries = client.run_command("ls")["entries"]
     assert normalize_entries(entries) == normalize_entries(expected_uploads)
@@ -171,7 +173,7 @@ def test_archived_catalog_accounts_and_network_file_keep_their_meaning(
 ):
     network.start_processes("--monthly-traffic-limit", "100T")
     for query, output in expected["catalog"].items():
-        assert client.run_command(*query.split()) == output
+        check_report(client.run_command(*query.split()), output)
     client.run_command("get", "Project/Day/B", tmp_path / "B")
     assert json.loads(json.dumps(describe_tree(tmp_path / "B"))) == expected["project_tree"]
     published = network.run_command("publish", "--param", "price_ceiling=2000")
@@ -255,7 +257,7 @@ def set_key_version(path):
 
 
 def set_secret_version(path):
-    path.write_text(path.read_text().replace("SECRET-1", f"SECRET-{NEWER_VERSION}"))
+    path.write_text(path.read_text().replace("SECRET-1", f"SECRET-{NEWER_DIGIT}"))
 
 
 def set_user_version(path):
@@ -319,10 +321,10 @@ def run_archived_program(network, directory_name):
     return run_json_command(build_command("larkspur-node", "--data-dir", directory, *options))
 
 
-def assert_version_error(outcome):
+def assert_version_error(outcome, version=NEWER_VERSION):
     assert (outcome.exit_status, outcome.get_error_code()) == (1, "unsupported_version")
     message = outcome.output["error"]["message"].replace("_version is", " version")
-    assert f"version {NEWER_VERSION}, but this program" in message
+    assert f"version {version}, but this program" in message
 
 
 # The segments of these archives have the record versions 1 and 2.
@@ -351,7 +353,8 @@ def test_newer_file_is_refused_and_unchanged(network, directory_name, pattern, s
     path = next((network.directory / directory_name).glob(pattern))
     set_version(path)
     content = path.read_bytes()
-    assert_version_error(run_archived_program(network, directory_name))
+    version = NEWER_DIGIT if set_version is set_secret_version else NEWER_VERSION
+    assert_version_error(run_archived_program(network, directory_name), version)
     assert path.read_bytes() == content
 
 
@@ -379,8 +382,8 @@ def test_newer_devnet_is_refused(tmp_path):
 
 
 def test_newer_link_is_refused(client, expected):
-    link = expected["link"].replace("lark1", f"lark{NEWER_VERSION}", 1)
-    assert_version_error(client.try_command("ls", link, "--retry-for", 0))
+    link = expected["link"].replace("lark1", f"lark{NEWER_DIGIT}", 1)
+    assert_version_error(client.try_command("ls", link, "--retry-for", 0), NEWER_DIGIT)
 
 
 def test_newer_protocol_is_refused(network):
