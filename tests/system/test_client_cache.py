@@ -241,6 +241,20 @@ def test_cache_that_hangs_delays_reads_once(client, tmp_path):
 
 
 @needs_fuse
+def test_cache_that_hangs_blocks_neither_get_nor_cat(client, tmp_path):
+    expected = add_card(client, tmp_path / "A", 3 * MIB)
+    clip = "Film/day1/A/clip.mov"
+    with mount_drive(tmp_path / "share") as drive:
+        client.run_command("pin", clip, "--cache-dir", drive.mount_point)
+        with drive.suspend_requests():
+            subprocess.check_call(client.build_command("get", clip, tmp_path / "copy"), timeout=30)
+            assert (
+                subprocess.check_output(client.build_command("cat", clip), timeout=30) == expected
+            )
+    assert (tmp_path / "copy").read_bytes() == expected
+
+
+@needs_fuse
 def test_cache_that_hangs_at_start_blocks_no_stop_signal(client, tmp_path):
     with mount_drive(tmp_path / "share") as drive, drive.suspend_requests():
         options = ("--listen", "127.0.0.1:0", "--cache-dir", drive.mount_point)
