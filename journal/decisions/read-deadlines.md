@@ -52,8 +52,8 @@ One machine, Reno, an MTU of 1,500 and a third of the nodes undialable; one run 
 | 3 GB at 1 Gbit/s among 300 nodes: `get`; `cat` | 69% for `get` | 80.6; 79.0% | the seventh row's settings but for adding flows at once, the earlier controller, and 32,768 NAT entries. They took 507 and 646 MiB |
 | The same among 1,000 nodes | 73; 41% | 79.4; 57.1% | as landed. **Invalid**: 2.75% of the packets were late, beside two other runs on a busy host. `cat` slowed for several seconds twice, which was not traced |
 | `hot-file-40` through `cat`: median and longest stall; median and latest first byte | 25 s for the median stall | 0 and 10.2 s; 6.3 and 7.8 s | the code of the first row |
-| `slow-holders`, with all nodes dialable, of 63 Mbit/s | 3%, in another set-up | 38%, and 47% in the middle | as landed |
-| `slow-holders` as it is | | unfinished after 155 s, at 9% | as landed. It received almost nothing from second 16 to 56, which was not traced |
+| `slow-holders` without fixed positions, with all nodes dialable, of 63 Mbit/s | 3%, in another set-up | 38%, and 47% in the middle | as landed |
+| The same with a third of them undialable | | unfinished after 155 s, at 9% | as landed. The restart reduced each node to one position, so repair filled the uplinks; see [the review](../measurements/review-reads.md), which also has the corrected scenario's figures |
 | Peak memory of `get` on loopback, two reads of 3 GiB | up to 1,351 MiB | 158 and 160 MiB | as landed |
 | A scan of four clips' headers through the mount | most of 192 MiB | 62 MiB | as landed |
 
@@ -61,6 +61,6 @@ One machine, Reno, an MTU of 1,500 and a third of the nodes undialable; one run 
 
 - **`get` at 1 Gbit/s** fills the link after about 3 s, and 84% allows 3.6 s for the start and the tail together. The manifest's chunks come in turn, and the flows then grow from eight.
 - **Slow holders.** The simulator reaches 57% of all uplinks, which is 85% of the dialable ones. A relayed copy costs a dialable uplink as much as a direct one, and the reader rarely uses a relayed holder twice, which a hole punch needs.
-  Real nodes with an `upload_limit` gave only half of that. The flow count, the refusals of their pools and the limiter's slow handshakes are the suspects.
+  Real nodes with an `upload_limit` and fixed positions fill the dialable uplinks too, so the rest of the goal needs hole punches.
 - **Waste on slow links.** Two of the twelve reads of `read-slow` still receive 14 to 15% too much, and reach 79 to 81%. The other ten reach 88 to 94%.
 - **Not measured:** 10 Gbit/s, the rates of the gateway, the mount and S3, the hot clip through the gateway, and a cold range at full size. Among 300 simulated nodes, a cold read of two chunks without a manifest has a p99 of 1.6 s, against 1.2 s before, and 1.7 s if a tenth of the nodes are silent, against 1.6 s. Each is nearly the maximum of 100 reads.

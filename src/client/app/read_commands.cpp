@@ -12,8 +12,6 @@
 namespace larkspur::client_app {
 namespace {
 
-// In chunks. It keeps the link in use while the next chunk to be written is seconds late.
-
 void add_tree_item(Report& report, const std::string& path, const Entry& entry) {
   constexpr std::array kTypeNames = {"file", "directory", "symlink"};
   const Metadata& metadata = entry.metadata;
