@@ -149,6 +149,7 @@ One file for each bug, named for its symptom.
 - [Review of project ids, operation ids and undo](measurements/review-project-ids.md)
 - [Independent test of the shared payment transactions](measurements/review-shared-payments.md)
 - [Review of dated facts and fresh checks](measurements/review-verdicts.md)
+- [Review of the read path](measurements/review-reads.md)
 - [Tests that changed for release 0.5.0](measurements/changed-tests-0.5.0/)
 - [Review of the ledger's one writer and its standbys](measurements/review-one-writer.md)
 - [Scenarios on the fixes after 0.4.0](measurements/scenarios-after-0.4.0.md)
