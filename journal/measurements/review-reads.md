@@ -18,12 +18,15 @@ These two runs of 200 MiB differ only in that. Neither was dilated or on quiet c
 
 | Positions | Rate of `get` | Observations |
 |---|---|---|
-| From 16 to one | 6 Mbit/s; 13 chunks in the first 45 s | the nodes sent 61 of their 63 Mbit/s, nearly all for repair. Over 1,700 requests were answered with "not stored" |
-| 16 throughout | 35.5 Mbit/s (56%), and about 41 in the middle | the dialable nodes can send about 42 Mbit/s. Only one hole was punched, so the goal of 80% is missed |
+| From 16 to one | 5.5 Mbit/s until its timeout after 70 s | the nodes sent 61 of their 63 Mbit/s, nearly all for repair. Over 1,700 requests were answered with "not stored" |
+| 16 throughout | 35.5 Mbit/s (56%), and about 41 in the middle | the dialable nodes can send about 42 Mbit/s. Only one hole was punched |
+
+The corrected scenario, with 400 MiB on quiet cores and a debug log, then had one valid run that passed the checker. `get` took 88.8 s:
+37.8 Mbit/s, which is **60%** of all uplinks against the goal of 80%, and 40.9 Mbit/s (65%) in the middle. It punched six holes.
 
 ## Open
 
 - While most copies move, a reader gets a tenth of the uplinks. Whether its requests concentrate on a few nodes, or repair takes their turns, was not traced.
-- In the second run, `bottleneck` was `link` in 43 of 46 progress lines, on a gigabit link without a queue. It should be `nodes`. A rate that has stopped rising counts as a full link.
+- In the corrected scenario, `bottleneck` was `link` in 76 of 88 progress lines, on a gigabit link without a queue. It should be `nodes`. A rate that has stopped rising counts as a full link.
 
 Not tried: dishonest relays or relayed holders on real processes, several sections, ZIP downloads, Windows, and the memory of the gateway and the mount on a small machine.
