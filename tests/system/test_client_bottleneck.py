@@ -1,8 +1,12 @@
 """`put`, `get` and their progress lines name what limits them."""
 
 import json
+import os
 import subprocess
 
+import pytest
+
+from harness.devnet import run_devnet
 from harness.footage import MIB, write_random_file
 
 
@@ -39,3 +43,23 @@ def test_put_names_the_source_while_no_chunk_is_in_flight(client):
     events = [json.loads(line) for line in process.stderr.splitlines() if line.startswith(b"{")]
     assert "source" in [event["bottleneck"] for event in events]
     assert json.loads(process.stdout)["bottleneck"] == "source"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")
+def test_put_in_a_small_container_names_paused_nodes(tmp_path):
+    """The client reads a limit of 2 GiB from a mock of /sys/fs/cgroup."""
+    script = 'mount -t tmpfs none $0 && echo 2147483648 >$0/memory.max && exec "$@"'
+    wrapper = ["unshare", "--mount", "sh", "-c", script, "/sys/fs/cgroup"]
+    with run_devnet(tmp_path / "devnet", 10) as devnet:
+        # The first five nodes are the ledger's log replicas.
+        process_ids = " ".join(str(node["pid"]) for node in devnet.list_nodes()[5:])
+        source_script = (
+            f"head -c 30M /dev/urandom; kill -STOP {process_ids};"
+            f"(sleep 20; kill -CONT {process_ids}) & head -c 300M /dev/urandom; wait"
+        )
+        options = ("--name", "clip", "--progress", "json", "--json", "--stdin-from-command")
+        put = devnet.client.build_command("put", *options, "--", "sh", "-c", source_script)
+        process = subprocess.run(wrapper + put, capture_output=True, check=True)
+    events = [json.loads(line) for line in process.stderr.splitlines() if line.startswith(b"{")]
+    bottlenecks = [event["bottleneck"] for event in events]
+    assert "nodes" in bottlenecks

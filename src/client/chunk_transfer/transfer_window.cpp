@@ -9,6 +9,8 @@ constexpr Duration kSampleInterval = 50ms;
 constexpr Duration kBottleneckInterval = 200ms;
 // The sampling stops this long after the last transfer.
 constexpr Duration kIdleTimeout = 3s;
+// Chunks that move no byte for this long are not limited by the source or the machine's memory.
+constexpr Duration kMinStallDuration = 2s;
 constexpr Duration kMinVisibleDelay = 5ms;
 constexpr double kLimitedRateShare = 0.8;
 constexpr double kScarceDialBudget = 0.5;
@@ -19,6 +21,11 @@ constexpr Duration kStallCheckInterval = 1s;
 constexpr int kStallRoundTripCount = 4;
 // An echo per 128 KiB keeps the probes below 0.5% of a slow link.
 constexpr double kProbeCountPerChunk = 8;
+
+uint64_t count_payload_bytes(const TransportStatistics& statistics, Direction direction) {
+  return direction == Direction::kUpload ? statistics.sent_payload_bytes
+                                         : statistics.received_payload_bytes;
+}
 
 }  // namespace
 
@@ -154,10 +161,8 @@ Task<> TransferWindow::sample_link() {
     if (loop_.get_time() >= end_time) co_await slot_acquired_.wait();
     const TimePoint start_time = loop_.get_time();
     co_await sleep_for(loop_, kSampleInterval);
-    const TransportStatistics statistics = transport_.get_statistics();
-    const uint64_t previous_bytes = std::exchange(
-        total_bytes, direction_ == Direction::kUpload ? statistics.sent_payload_bytes
-                                                      : statistics.received_payload_bytes);
+    const uint64_t previous_bytes =
+        std::exchange(total_bytes, count_payload_bytes(transport_.get_statistics(), direction_));
     const LinkController::Sample sample{
         .interval = loop_.get_time() - start_time,
         .byte_count = total_bytes - previous_bytes,
@@ -186,6 +191,8 @@ Task<> TransferWindow::sample_link() {
 }
 
 Task<> TransferWindow::sample_bottleneck() {
+  uint64_t total_bytes = 0;
+  Duration stall_duration{};
   while (true) {
     // The time in which a stalled source leaves every stage empty counts too.
     if (count_announced_chunks() == 0) co_await stages_.wait_for_chunk();
@@ -194,6 +201,13 @@ Task<> TransferWindow::sample_bottleneck() {
     const Duration interval = loop_.get_time() - start_time;
     const bool waits_for_slot = get_waiter_count() > 0;
     const bool waits_for_memory = memory_.get_waiter_count() > 0;
+    const uint64_t previous_bytes =
+        std::exchange(total_bytes, count_payload_bytes(transport_.get_statistics(), direction_));
+    stall_duration += interval;
+    if (total_bytes != previous_bytes || stages_.count_chunks() == 0) stall_duration = {};
+    const bool is_stalled = stall_duration >= kMinStallDuration;
+    const bool is_memory_reused = get_rate() * to_seconds(kMaxResidenceDuration) >=
+                                  static_cast<double>(memory_.get_capacity());
     detector_.add_sample(
         {.interval = interval,
          .timer_delay = interval - kBottleneckInterval,
@@ -204,9 +218,10 @@ Task<> TransferWindow::sample_bottleneck() {
          .waits_for_slot = waits_for_slot,
          .lacks_connections = (waits_for_slot && get_limit() >= options_.max_transfer_count) ||
                               transport_.get_dial_budget() <= kScarceDialBudget,
-         .lacks_memory = waits_for_memory && controller_.is_limited_by_machine(),
+         .lacks_memory = waits_for_memory && is_memory_reused && !is_stalled &&
+                         controller_.is_limited_by_machine(),
          .lacks_input = direction_ == Direction::kUpload && count_announced_chunks() > 0 &&
-                        !waits_for_memory});
+                        !waits_for_memory && !is_stalled});
   }
 }
 
