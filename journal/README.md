@@ -187,6 +187,7 @@ One file for each bug, named for its symptom.
 - [Review of TLS records, shared journal entries and `restore --move`](measurements/review-records-entries-and-restore.md)
 - [Review of copied cards, write-offs, archived receipts, night members and hole punching](measurements/review-write-offs-and-punching.md)
 - [Existing tests that changed with the fixes after 0.4.0](measurements/review-tests-after-0.4.0.md)
+- [Review of the upload path and the forwarding of 0.5.0](measurements/review-upload-path.md)
 - [Leads on the ledger that needed no fix](measurements/leads-on-the-ledger.md)
 - [Leads on teams and servers that needed no fix](measurements/leads-on-teams-and-servers.md)
 - [Release 0.1.0 on thousands of real nodes](measurements/scale-0.1.0.md)

@@ -10,3 +10,5 @@ The fixed bound of 512 MiB became the larger of that and 256 MiB plus 6 s of the
 | `MemoryLimitTest.FasterLinkRaisesLimit` | Now `LinkControllerTest.MemoryFollowsTheLinkUpToTheMachinesShare`, which also checks the upper bound and a machine of 2 GB. |
 | `TransferWindowTest.ChunksLeaveMemoryForLargeNetwork` | Now in `BaseMemoryTest`, with the same values. |
 | `ReadTest.TheReadAheadIsSmallUntilALongRoundTripIsKnown` | The read-ahead on a long path is at least 224 MiB, and no longer exactly that, since it now grows with that test's link. |
+
+This list was checked by an independent tester (a model). The replacements are as strict, except that the two memory tests now feed the controller directly, and no longer through `TransferWindow`.
