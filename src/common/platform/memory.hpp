@@ -16,8 +16,8 @@ bool commit_pages(std::span<char> pages);
 // Returns the physical memory of committed pages, which stay accessible with undefined content.
 void discard_pages(std::span<char> pages);
 
-// Returns the physical memory, or the limit of this process's container if that is lower. Only
-// Linux has containers.
+// Returns the physical memory, or on Linux the limit of this process's container or of its address
+// space if that is lower.
 uint64_t get_usable_memory_bytes();
 
 }  // namespace larkspur::platform

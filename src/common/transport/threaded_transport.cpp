@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "common/core/check.hpp"
+#include "common/platform/memory.hpp"
 #include "common/platform/process.hpp"
 #include "common/transport/descriptor_budget.hpp"
 #include "common/transport/host_lookup.hpp"
@@ -20,13 +21,16 @@ constexpr size_t kMinThreadCount = 2;
 constexpr size_t kMaxThreadCount = 8;
 // Peers differ in their connections, so a smaller share of the limits would bind on some threads.
 constexpr size_t kMinConnectionCountPerThread = 256;
+// The allocator reserves address space for each thread, which `ulimit -v` counts.
+constexpr uint64_t kMinMemoryBytesPerThread = 256 * kMiB;
 constexpr Duration kNatBackoffDuration = 1h;
 
 size_t compute_thread_count(TransportLimits limits) {
   transport::fit_to_descriptor_limit(limits);
-  const size_t count =
-      std::min<size_t>(platform::count_usable_cores() / 2,
-                       limits.max_outbound_connection_count / kMinConnectionCountPerThread);
+  const size_t count = std::min<size_t>(
+      {platform::count_usable_cores() / 2,
+       limits.max_outbound_connection_count / kMinConnectionCountPerThread,
+       static_cast<size_t>(platform::get_usable_memory_bytes() / kMinMemoryBytesPerThread)});
   return std::clamp(count, kMinThreadCount, kMaxThreadCount);
 }
 

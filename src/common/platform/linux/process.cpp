@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/auxv.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <bit>
@@ -45,7 +46,9 @@ size_t count_usable_cores() {
 
 // Each line of /proc/self/cgroup is ID:CONTROLLERS:PATH, and the limits of all ancestors apply.
 uint64_t get_usable_memory_bytes() {
-  uint64_t byte_count = get_physical_memory_bytes();
+  rlimit address_space{RLIM_INFINITY, RLIM_INFINITY};
+  getrlimit(RLIMIT_AS, &address_space);
+  uint64_t byte_count = std::min<uint64_t>(get_physical_memory_bytes(), address_space.rlim_cur);
   std::ifstream groups("/proc/self/cgroup");
   for (std::string id, controllers, path; std::getline(groups, id, ':') &&
                                           std::getline(groups, controllers, ':') &&
