@@ -146,6 +146,7 @@ One file for each bug, named for its symptom.
 
 ## Measurements and reviews
 
+- [`gigabit-1000` after the redesign of the data path](measurements/gigabit-1000-after-redesign.md)
 - [Review of the client's connections](measurements/review-transport.md)
 - [Review of project ids, operation ids and undo](measurements/review-project-ids.md)
 - [Independent test of the shared payment transactions](measurements/review-shared-payments.md)
