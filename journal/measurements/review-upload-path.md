@@ -10,7 +10,7 @@ The scenarios ran before the second fix below, which changes only the reported `
 | `crashes` | Valid, and passed. |
 | `link-evening` | Valid, and passed. The uploads had 87% of 20 Mbit/s and 86% of 100 Mbit/s, and reported `link`. |
 | `paused-gigabit` | Valid, and passed, with a peak of 353 MiB. On busy cores, the upload had only 18% of its link and reported `cpu`, so this says little about memory at a gigabit. |
-| `forwarder-failures` | **Invalid, and failed** `P1.handoff`, `P5.success`, `P5.silence`, `liveness.active` and `liveness.healthy_peers`. The load average reached 490, and 89 of 92 nodes did not answer an inventory that lasted 73 s. The 20 listed violations of `P1.handoff`, of 41, are at that inventory and the next. No read was wrong, and the checks of receipts, stores, repair and payments passed. That fits starvation, but does not prove it. **The scenario needs a valid run.** |
+| `forwarder-failures` | **Invalid, and failed** `P1.handoff`, `P5.success`, `P5.silence`, `liveness.active` and `liveness.healthy_peers`. The load average reached 490, and 89 of 92 nodes did not answer an inventory that lasted 73 s. The 20 listed violations of `P1.handoff`, of 41, are at that inventory and the next. No read was wrong, and the checks of receipts, stores, repair and payments passed. That fits starvation, but does not prove it. A second run on 8 quiet cores, of the code after this review, was valid and passed all 44 checks that it exercised. |
 | `resumed-uploads` | **No verdict**: it was ended after 8 minutes, while it observed the repair of late-detected corruptions. In its partial record, all 72 uploads succeeded, the 6 repeated ones paid nothing, and no `cat` was wrong. Of 1,300 chunks, 1,290 had seven live copies and 10 had six. The delayed refill of standbys would explain those, which was not checked. |
 
 ## Other checks
