@@ -60,6 +60,7 @@ One machine, Reno, an MTU of 1,500 and a third of the nodes undialable; one run 
 ## What stands in the way
 
 - **`get` at 1 Gbit/s** fills the link after about 3 s, and 84% allows 3.6 s for the start and the tail together. The manifest's chunks come in turn, and the flows then grow from eight.
+- **The gateway and the mount** keep their total window of 224 MiB. With a window that followed the link's rate, four paused ZIP downloads on loopback fetched 621 MiB. A larger window must follow what each stream consumes.
 - **Slow holders.** The simulator reaches 57% of all uplinks, which is 85% of the dialable ones. A relayed copy costs a dialable uplink as much as a direct one, and the reader rarely uses a relayed holder twice, which a hole punch needs.
   Real nodes with an `upload_limit` and fixed positions fill the dialable uplinks too, so the rest of the goal needs hole punches.
 - **Waste on slow links.** Two of the twelve reads of `read-slow` still receive 14 to 15% too much, and reach 79 to 81%. The other ten reach 88 to 94%.

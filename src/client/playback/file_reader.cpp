@@ -8,12 +8,11 @@
 namespace larkspur::playback {
 namespace {
 
-// The active streams share this or, on a fast link, the source's larger read-ahead.
-constexpr uint64_t kMinTotalWindow = 224 * kMiB;
+// The active streams share it. It does not follow the link's rate, since a stream may have paused.
+constexpr uint64_t kTotalWindow = 224 * kMiB;
 // An active stream is waiting for a piece, or has read within this time.
 constexpr Duration kMaxActiveAge = 5s;
-// What all streams may hold beyond that, behind their positions or while they are inactive.
-constexpr uint64_t kMaxRetainedBytes = 224 * kMiB;
+constexpr uint64_t kMaxHeldBytes = 2 * kTotalWindow;
 constexpr size_t kMaxReaderCount = 32;
 // A reader of a sequence opens the next file sooner than this.
 constexpr Duration kCloseDelay = 1s;
@@ -122,9 +121,7 @@ uint64_t FileReader::get_committed_bytes() const {
   return total_bytes;
 }
 
-uint64_t FileReader::get_total_window() const {
-  return std::max(kMinTotalWindow, reader_.get_source().get_read_ahead_bytes()) - reserved_bytes_;
-}
+uint64_t FileReader::get_total_window() const { return kTotalWindow - reserved_bytes_; }
 
 bool FileReader::is_active(const Reader& reader) const {
   return reader_.get_loop().get_time() - reader.read_time <= kMaxActiveAge ||
@@ -146,12 +143,11 @@ void FileReader::limit_read_ahead() {
 }
 
 void FileReader::evict_readers() {
-  const uint64_t max_held_bytes = get_total_window() + reserved_bytes_ + kMaxRetainedBytes;
   uint64_t held_bytes = 0;
   size_t reader_count = 0;
   readers_.remove_if([&](const Reader& reader) {
     held_bytes += reader.stream.get_held_bytes();
-    return ++reader_count > kMaxReaderCount || held_bytes > max_held_bytes;
+    return ++reader_count > kMaxReaderCount || held_bytes > kMaxHeldBytes;
   });
 }
 
