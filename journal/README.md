@@ -25,6 +25,7 @@ One file for each bug, named for its symptom.
 
 ## Decisions
 
+- [The duration of CI](decisions/ci-duration.md)
 - [A client's connections and dials](decisions/client-connections.md)
 - [The client's threads, and what limits loopback](decisions/client-threads-and-wake-ups.md)
 - [Dated facts and fresh checks instead of stored verdicts](decisions/dated-facts.md)
